@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/validator/forwarding"
 )
 
 // announceConsensusKey commits a new key of the validator at index, whose epoch has not started on return.
@@ -130,5 +131,26 @@ func TestASharedVerifierChecksEachCertificateOfOneBlock(t *testing.T) {
 			})
 		}
 		group.Wait()
+	})
+}
+
+func TestValidatorPresentsItsKeyOfAForwardedEpoch(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}})
+		forwarder := network.Validators[0]
+		forwarder.IsCutOff.Store(true)
+		rotateConsensusKey(t, network, 0)
+		network.CommitBlock()
+		forwarder.ForwardedEpochs.Store(new(network.Validators[1].Store.ListEpochChanges(0)))
+		forwarder.IsNotReady.Store(true)
+		forwarder.Credits.Store(forwarding.Credits)
+		config := network.GetClientConfig(0)
+		config.DisableFallback = true
+		for _, endpoint := range slices.Backward(config.Endpoints[:2]) { // The other validator shows the epoch first.
+			config.Endpoints = []string{endpoint}
+			_, _, err := apitest.NewClient(t, config).GetAccount(t.Context(), "firm-000/account-0")
+			require.NoError(t, err)
+		}
 	})
 }

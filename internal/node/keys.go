@@ -65,6 +65,11 @@ func (n *node) needsNewSignerKey() bool {
 	if !hasIdentity && !hasPeer && !status.IsObserver {
 		return n.remoteSigner.HasNewKey()
 	}
+	for _, change := range n.loop.replica.ForwardedReads.ListEpochChanges() {
+		if change.Epoch.Number > status.Epoch.Number {
+			epochs = append(epochs, change.Epoch)
+		}
+	}
 	return slices.ContainsFunc(epochs, func(epoch *chain.Epoch) bool {
 		index, isMember := epoch.FindValidator(status.Name)
 		return isMember && n.remoteSigner.IsNewKey(epoch.Validators[index].ConsensusKey)

@@ -69,6 +69,27 @@ func (b *Backend) listEpochChanges(afterNumber uint64) []chain.EpochChange {
 	return changes
 }
 
+// findActiveKey returns this validator's consensus key, or the zero key. The forwarded epochs count, since its clients
+// learn those too, and then refuse a retired key.
+func (b *Backend) findActiveKey() (key chain.PublicKey) {
+	status := b.GetStatus()
+	if status.Epoch == nil {
+		return key
+	}
+	epochs := []*chain.Epoch{status.Epoch}
+	if b.Peers != nil {
+		for _, change := range b.Peers.ListEpochChanges() {
+			epochs = append(epochs, change.Epoch)
+		}
+	}
+	for _, epoch := range epochs {
+		if index, isMember := epoch.FindValidator(status.Name); isMember && epoch.Number >= status.Epoch.Number {
+			key = epoch.Validators[index].ConsensusKey
+		}
+	}
+	return key
+}
+
 // buildForwardedResult is buildBatchResult for an event with a forwardedResult.
 func (b *resultBuilder) buildForwardedResult(event batchEvent, summaries []*apiv1.OperationSummary) *apiv1.BatchResult {
 	forwarded := event.forwarded

@@ -79,13 +79,7 @@ func (s *Server) buildTLSConfig(handshakes *connlimit.Gate) (*tls.Config, error)
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
 		ClientAuth: tls.RequireAnyClientCert, DynamicRecordSizingDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			var activeKey chain.PublicKey
-			if status := s.backend.GetStatus(); status.Epoch != nil {
-				if index, found := status.Epoch.FindValidator(status.Name); found {
-					activeKey = status.Epoch.Validators[index].ConsensusKey
-				}
-			}
-			authority := authorities.selectAuthority(activeKey)
+			authority := authorities.selectAuthority(s.backend.findActiveKey())
 			return authority.IssueCertificate(hello, handshakes.IsTrusted(connlimit.GetSource(hello.Conn.RemoteAddr())))
 		},
 		// This runs before the client has proved that it holds the key, so it must charge nothing.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ const (
 	maxServerCount                      = 4
 	// maxLatestCommitAge is the age up to which the latest forwarded commit answers a request for the latest header.
 	maxLatestCommitAge = 4 * time.Second
+	// That commit goes only to a key for which a server has answered within maxKeyCheckAge, since it may be revoked.
+	maxKeyCheckAge = 30 * time.Second
 )
 
 var errNoAnswer = errors.New("no validator of another site has answered")
@@ -58,6 +61,8 @@ type ReadForwarder struct {
 	mutex  sync.Mutex
 	calls  map[uint64]*peerCall
 	latest *apiv1.Block
+	// keyCheckedAt holds when a server has last answered a read of each client's key.
+	keyCheckedAt map[chain.PublicKey]time.Time
 }
 
 // peerCall is one request to any number of servers.
@@ -78,6 +83,7 @@ func newReadForwarder(running context.Context, server *Server) *ReadForwarder {
 	f := &ReadForwarder{
 		server: server, running: running, slots: semaphore.NewWeighted(maxForwardedReads),
 		budget: rate.NewLimiter(siteReadBytesPerSecond, wire.MaxReadBodyBytes), calls: map[uint64]*peerCall{},
+		keyCheckedAt: map[chain.PublicKey]time.Time{},
 	}
 	f.rotation.Store(rand.Uint32())
 	return f
@@ -94,7 +100,12 @@ func (f *ReadForwarder) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		}
 		procedure := findReadProcedure(call.Spec().Procedure)
 		if request, isMessage := call.Any().(proto.Message); procedure != nil && isMessage && canForward(request) {
+			client := getCaller(ctx)
+			if block := f.findLatestBlock(client, request); block != nil {
+				return procedure.wrapResponse(&apiv1.GetBlockResponse{Block: block}), nil
+			}
 			if response, err := f.forwardRead(ctx, procedure, request); err == nil {
+				f.recordKeyCheck(client.key)
 				return procedure.wrapResponse(response), nil
 			}
 		}
@@ -105,9 +116,6 @@ func (f *ReadForwarder) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 func (f *ReadForwarder) forwardRead(
 	ctx context.Context, procedure *readProcedure, request proto.Message,
 ) (proto.Message, error) {
-	if block := f.findLatestBlock(request); block != nil {
-		return &apiv1.GetBlockResponse{Block: block}, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, forwardedReadTimeout)
 	defer cancel()
 	defer context.AfterFunc(f.running, cancel)()
@@ -133,7 +141,9 @@ func (f *ReadForwarder) forwardRead(
 func (f *ReadForwarder) fetchProven(
 	ctx context.Context, procedure *readProcedure, request proto.Message,
 ) (proto.Message, error) {
-	call, servers, _ := f.startCall(procedure.encodeRequest(getCaller(ctx), request, false))
+	base := buildBaseProof(f.server.backend.Ledger, request)
+	chunks := hashChunks(base)
+	call, servers, _ := f.startCall(procedure.encodeRequest(getCaller(ctx), request, false, chunks))
 	defer f.endCall(call)
 	for range maxServerCount {
 		for len(servers) > 0 && !f.sendRequest(call, servers[0].Name) {
@@ -145,8 +155,12 @@ func (f *ReadForwarder) fetchProven(
 		servers = servers[1:]
 		select {
 		case answer := <-call.answers:
-			if response, err := procedure.decodeResponse(answer.body); err == nil {
-				if response, err = procedure.verifyResponse(f, request, response); err == nil || errors.Is(err, errNoProof) {
+			response, err := procedure.decodeResponse(answer.body)
+			if proof := findProofField(response); err == nil && len(chunks.hashes) > 0 {
+				*proof, err = chunks.decodeDelta(base, *proof)
+			}
+			if err == nil {
+				if response, err = procedure.verifyResponse(ctx, f, request, response); err == nil || errors.Is(err, errNoProof) {
 					f.budget.ReserveN(time.Now(), len(answer.body)) // A faulty server's bytes do not count.
 					return response, err
 				}
@@ -164,7 +178,7 @@ func (f *ReadForwarder) fetchProven(
 func (f *ReadForwarder) fetchConfirmed(
 	ctx context.Context, procedure *readProcedure, request proto.Message,
 ) (proto.Message, error) {
-	call, servers, epoch := f.startCall(procedure.encodeRequest(getCaller(ctx), request, true))
+	call, servers, epoch := f.startCall(procedure.encodeRequest(getCaller(ctx), request, true, chunkHashes{}))
 	defer f.endCall(call)
 	stakesByBody := map[string]uint64{}
 	var awaitedStake, leadingStake uint64
@@ -266,13 +280,23 @@ func (f *ReadForwarder) recordCommit(header *chain.Header, commit []byte) {
 	}
 }
 
+func (f *ReadForwarder) recordKeyCheck(key chain.PublicKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.keyCheckedAt, func(_ chain.PublicKey, checkedAt time.Time) bool {
+		return time.Since(checkedAt) > maxKeyCheckAge
+	})
+	f.keyCheckedAt[key] = time.Now()
+}
+
 // findLatestBlock returns the answer to a request for the latest header, if a recent commit meets its minimum height.
-func (f *ReadForwarder) findLatestBlock(message proto.Message) *apiv1.Block {
+func (f *ReadForwarder) findLatestBlock(client *caller, message proto.Message) *apiv1.Block {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	request, isBlockRequest := message.(*apiv1.GetBlockRequest)
 	if !isBlockRequest || request.GetHeight() != 0 || f.latest.GetHeight() < request.GetMinHeight() ||
-		time.Since(time.UnixMilli(f.latest.GetTimeMs())) > maxLatestCommitAge {
+		time.Since(time.UnixMilli(f.latest.GetTimeMs())) > maxLatestCommitAge ||
+		client.signer != "" && time.Since(f.keyCheckedAt[client.key]) > maxKeyCheckAge {
 		return nil
 	}
 	return f.latest

@@ -2,7 +2,9 @@ package api_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/validator/forwarding"
@@ -157,6 +160,12 @@ func TestForwardedReadFailsWithAKeyThatOnlyOtherSitesKnowToBeRevoked(t *testing.
 		_, err = revokedService.ListMembers(t.Context(), provenRequest)
 		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
 
+		headerRequest := &apiv1.GetBlockRequest{HeaderOnly: true, MinHeight: provenRequest.GetMinHeight()}
+		_, err = validService.GetBlock(t.Context(), headerRequest)
+		require.NoError(t, err)
+		_, err = revokedService.GetBlock(t.Context(), headerRequest)
+		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+
 		confirmedRequest := &apiv1.FindConsumedIdsRequest{Signer: "firm-001", Ids: []string{"unused"}}
 		_, err = validService.FindConsumedIds(t.Context(), confirmedRequest)
 		require.NoError(t, err)
@@ -175,7 +184,7 @@ func TestMalformedForwardedReadIsRefused(t *testing.T) {
 		const emptyStream = "\x03\x00" // Of DEFLATE.
 		bodies := [][]byte{nil, {3}, {0, 0}, {3, 0}, bytes.Repeat([]byte{3}, 100)}
 		for code := range byte(12) {
-			header := slices.Concat([]byte{code, 0, 0}, make([]byte, len(chain.PublicKey{})))
+			header := slices.Concat([]byte{code, 0, 0}, make([]byte, len(chain.PublicKey{})+1))
 			bodies = append(bodies, append([]byte{code, 0}, emptyStream...), append(header, emptyStream...))
 		}
 		for _, body := range bodies {
@@ -210,6 +219,78 @@ func TestReceiptOfAnotherIDAnswersNoForwardedLookup(t *testing.T) {
 		}
 		_, err = service.GetOperationStatus(t.Context(),
 			&apiv1.GetOperationStatusRequest{Signer: forwardingFirm, Id: "invoice-unpaid"})
+		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+	})
+}
+
+func TestMembersCrossASlowLinkAsTheirChangesOnly(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		genesis := ledgertest.NewGenesis(4, 4)
+		genesis.Time = time.Now().Add(-time.Second)
+		genesis.Quotas = []chain.QuotaSetting{{Name: "disk_budget", Value: 1 << 50}, {Name: "volume_per_second", Value: 1 << 10}}
+		for index := range 4000 {
+			name := fmt.Sprintf("participant-%04d", index)
+			genesis.Participants = append(genesis.Participants, chain.Participant{
+				Name: name, Sponsor: forwardingFirm, PaymentKeys: []chain.PublicKey{ledgertest.GetPaymentKey(name).GetPublicKey()},
+			})
+		}
+		network := apitest.Start(t, apitest.Options{Genesis: genesis})
+		var largestBodyBytes atomic.Int64
+		for _, server := range network.Validators[1:] {
+			server.ChangeReadResponse.Store(new(func(body []byte) []byte {
+				largestBodyBytes.Store(max(largestBodyBytes.Load(), int64(len(body))))
+				return body
+			}))
+		}
+		forwarder := network.Validators[0]
+		forwarder.IsCutOff.Store(true)
+		forwarder.IsNotReady.Store(true)
+		forwarder.Credits.Store(forwarding.Credits)
+		replacePaymentKey(t, network, "firm-001")
+
+		request := &apiv1.ListMembersRequest{MinHeight: network.CommitBlock().Header.Height}
+		expected, err := newService(t, network.Validators[1], "", nil).ListMembers(t.Context(), request)
+		require.NoError(t, err)
+		actual, err := newService(t, forwarder, "", nil).ListMembers(t.Context(), request)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected.GetProof(), actual.GetProof()))
+		t.Logf("proof of %d bytes, answer of %d", len(expected.GetProof()), largestBodyBytes.Load())
+		require.Less(t, largestBodyBytes.Load(), int64(10<<10))
+	})
+}
+
+func TestForwardingValidatorAnswersTheLookupOfAnAliasOnlyWithItsOwnReceipt(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, network *apitest.Network, sdk *client.Client, _ *client.Receipt) {
+		service := newService(t, network.Validators[0], "", nil)
+		var requests []*apiv1.GetOperationStatusRequest
+		var responses []*apiv1.GetOperationStatusResponse
+		for _, id := range []string{"invoice-1", "invoice-2"} {
+			transfer := client.NewTransfer(forwardingAccount, "firm-001/account-0", 5, "EUR")
+			transfer.ID = id
+			transfer.CreatedAtMs = time.Now().UnixMilli()
+			transfer, err := sdk.EncryptDetails(t.Context(), transfer)
+			require.NoError(t, err)
+			height := network.CommitBlock(network.SignBatch(0, transfer)).Header.Height
+			request := &apiv1.GetOperationStatusRequest{Signer: forwardingFirm, Id: transfer.Alias.Key}
+			response, err := service.GetOperationStatus(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, height, response.GetOperation().GetHeight())
+			requests = append(requests, request)
+			responses = append(responses, response)
+		}
+
+		otherBody, err := proto.MarshalOptions{}.MarshalAppend([]byte{1}, responses[0])
+		require.NoError(t, err)
+		for _, server := range network.Validators[1:] {
+			server.ChangeReadResponse.Store(new(func(body []byte) []byte {
+				if len(body) > len(responses[1].GetReceipt()) { // The positions stay correct.
+					return otherBody
+				}
+				return body
+			}))
+		}
+		_, err = service.GetOperationStatus(t.Context(), requests[1])
 		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
 	})
 }

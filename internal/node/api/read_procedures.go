@@ -30,7 +30,7 @@ type readProcedure struct {
 	wrapResponse            func(proto.Message) connect.AnyResponse
 	serveRequest            func(context.Context, *Server, proto.Message) (proto.Message, error)
 	// verifyResponse returns a response that holds only what the given one proves. It is nil if none has a proof.
-	verifyResponse func(f *ReadForwarder, request, response proto.Message) (proto.Message, error)
+	verifyResponse func(ctx context.Context, f *ReadForwarder, request, response proto.Message) (proto.Message, error)
 }
 
 // readHeader holds the options of a forwarded read.
@@ -40,6 +40,8 @@ type readHeader struct {
 	// signer is empty for a client on plaintext loopback.
 	signer string
 	key    chain.PublicKey
+	// chunks are those of the forwarder's own proof.
+	chunks chunkHashes
 }
 
 var readProcedures = []*readProcedure{
@@ -52,8 +54,10 @@ var readProcedures = []*readProcedure{
 	newReadProcedure(7, apiv1.SettlementServiceListHoldsProcedure, (*Server).ListHolds, verifyHolds),
 	newReadProcedure(8, apiv1.SettlementServiceGetOperationStatusProcedure, (*Server).GetOperationStatus, verifyStatus),
 	newReadProcedure(9, apiv1.SettlementServiceGetPaymentStateProcedure, (*Server).GetPaymentState, verifyPaymentState),
-	newReadProcedure(10, apiv1.SettlementServiceFindConsumedIdsProcedure, (*Server).FindConsumedIds, nil),
+	consumedIDsProcedure,
 }
+
+var consumedIDsProcedure = newReadProcedure(10, apiv1.SettlementServiceFindConsumedIdsProcedure, (*Server).FindConsumedIds, nil)
 
 type messagePointer[T any] interface {
 	*T
@@ -63,7 +67,7 @@ type messagePointer[T any] interface {
 //nolint:forcetypeassert // Each message comes from newRequest, newResponse or the RPC of path.
 func newReadProcedure[Request, Response any, RequestPointer messagePointer[Request], Pointer messagePointer[Response]](
 	code uint8, path string, serve func(*Server, context.Context, RequestPointer) (Pointer, error),
-	verify func(*ReadForwarder, RequestPointer, Pointer) (Pointer, error),
+	verify func(context.Context, *ReadForwarder, RequestPointer, Pointer) (Pointer, error),
 ) *readProcedure {
 	procedure := &readProcedure{
 		code: code, path: path,
@@ -75,8 +79,10 @@ func newReadProcedure[Request, Response any, RequestPointer messagePointer[Reque
 		},
 	}
 	if verify != nil {
-		procedure.verifyResponse = func(f *ReadForwarder, request, response proto.Message) (proto.Message, error) {
-			return verify(f, request.(RequestPointer), response.(Pointer))
+		procedure.verifyResponse = func(
+			ctx context.Context, f *ReadForwarder, request, response proto.Message,
+		) (proto.Message, error) {
+			return verify(ctx, f, request.(RequestPointer), response.(Pointer))
 		}
 	}
 	return procedure
@@ -110,11 +116,12 @@ func canForward(message proto.Message) bool {
 	return isStateRequest && request.GetMinHeight() > 0 && request.GetMaxStalenessMs() == 0
 }
 
-func (p *readProcedure) encodeRequest(client *caller, request proto.Message, omitsProof bool) []byte {
+func (p *readProcedure) encodeRequest(client *caller, request proto.Message, omitsProof bool, chunks chunkHashes) []byte {
 	w := codec.Writer{Buffer: []byte{p.code}}
 	w.PutBool(omitsProof)
 	w.PutString8(client.signer)
 	w.PutFixed(client.key[:])
+	chunks.encodeTo(&w)
 	body := bytes.NewBuffer(w.Buffer)
 	// The spellings of an ID differ only in their padding. No step fails for a decoded message and a buffer.
 	encoded, _ := proto.Marshal(request)
@@ -129,6 +136,7 @@ func decodeReadRequest(body []byte) (procedure *readProcedure, request proto.Mes
 	code := r.ReadUint8()
 	header = readHeader{omitsProof: r.ReadBool(), signer: r.ReadString8()}
 	r.ReadInto(header.key[:])
+	header.chunks = readChunkHashes(r)
 	index := slices.IndexFunc(readProcedures, func(p *readProcedure) bool { return p.code == code })
 	if index < 0 || r.GetError() != nil {
 		return nil, nil, header, errors.New("body has no known procedure code or no valid header")
@@ -180,6 +188,9 @@ func serveForwardedRead(ctx context.Context, s *Server, requestBody []byte) (res
 	// This follows the read, so the key is valid in a state that is at least as recent as the answer's.
 	if header.signer != "" && !s.backend.Ledger.CheckReader(header.signer, header.key) {
 		return nil
+	}
+	if proof := findProofField(response); proof != nil && len(header.chunks.hashes) > 0 {
+		*proof = header.chunks.encodeDelta(*proof)
 	}
 	responseBody, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{1}, response)
 	if err != nil || len(responseBody) > wire.MaxReadBodyBytes {

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
@@ -73,7 +76,8 @@ func verifyState[Response stateResponse](
 }
 
 func verifyFreshness(
-	f *ReadForwarder, request *apiv1.GetFreshnessProofRequest, response *apiv1.GetFreshnessProofResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.GetFreshnessProofRequest,
+	response *apiv1.GetFreshnessProofResponse,
 ) (*apiv1.GetFreshnessProofResponse, error) {
 	return verifyState(f, request, response, func(tip verifiedTip, encoded []byte) (*apiv1.GetFreshnessProofResponse, error) {
 		proof, err := codec.Decode(encoded, chain.ReadFreshnessProof)
@@ -86,7 +90,7 @@ func verifyFreshness(
 }
 
 func verifyHeader(
-	f *ReadForwarder, request *apiv1.GetBlockRequest, response *apiv1.GetBlockResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.GetBlockRequest, response *apiv1.GetBlockResponse,
 ) (*apiv1.GetBlockResponse, error) {
 	height, minHeight := request.GetHeight(), request.GetMinHeight()
 	if height != 0 {
@@ -103,7 +107,7 @@ func verifyHeader(
 }
 
 func verifyMembers(
-	f *ReadForwarder, request *apiv1.ListMembersRequest, response *apiv1.ListMembersResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.ListMembersRequest, response *apiv1.ListMembersResponse,
 ) (*apiv1.ListMembersResponse, error) {
 	return verifyState(f, request, response, func(tip verifiedTip, proof []byte) (*apiv1.ListMembersResponse, error) {
 		verified, err := buildMembersResponse(tip.header, proof)
@@ -113,7 +117,7 @@ func verifyMembers(
 }
 
 func verifyDeclaration(
-	f *ReadForwarder, request *apiv1.GetDeclarationRequest, response *apiv1.GetDeclarationResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.GetDeclarationRequest, response *apiv1.GetDeclarationResponse,
 ) (*apiv1.GetDeclarationResponse, error) {
 	return verifyState(f, request, response, func(tip verifiedTip, proof []byte) (*apiv1.GetDeclarationResponse, error) {
 		verified, err := buildDeclarationResponse(request, tip.header, proof)
@@ -123,7 +127,7 @@ func verifyDeclaration(
 }
 
 func verifyHolds(
-	f *ReadForwarder, request *apiv1.ListHoldsRequest, response *apiv1.ListHoldsResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.ListHoldsRequest, response *apiv1.ListHoldsResponse,
 ) (*apiv1.ListHoldsResponse, error) {
 	return verifyState(f, request, response, func(tip verifiedTip, proof []byte) (*apiv1.ListHoldsResponse, error) {
 		verified, err := buildHoldsResponse(request, tip.header, proof)
@@ -133,7 +137,8 @@ func verifyHolds(
 }
 
 func verifyScheme(
-	f *ReadForwarder, request *apiv1.ListSchemeRecordsRequest, response *apiv1.ListSchemeRecordsResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.ListSchemeRecordsRequest,
+	response *apiv1.ListSchemeRecordsResponse,
 ) (*apiv1.ListSchemeRecordsResponse, error) {
 	return verifyState(f, request, response, func(tip verifiedTip, proof []byte) (*apiv1.ListSchemeRecordsResponse, error) {
 		_, err := chain.VerifySchemeRecords(tip.header, request.GetPrefix(), proof)
@@ -142,7 +147,7 @@ func verifyScheme(
 }
 
 func verifyAccount(
-	f *ReadForwarder, request *apiv1.GetAccountRequest, response *apiv1.GetAccountResponse,
+	_ context.Context, f *ReadForwarder, request *apiv1.GetAccountRequest, response *apiv1.GetAccountResponse,
 ) (*apiv1.GetAccountResponse, error) {
 	return verifyState(f, request, response, func(tip verifiedTip, proof []byte) (*apiv1.GetAccountResponse, error) {
 		_, _, err := chain.VerifyAccount(tip.header, request.GetName(), proof)
@@ -163,7 +168,7 @@ func (f *ReadForwarder) verifyReceipt(encoded []byte) (*chain.Receipt, error) {
 
 // verifyOperation returns the status of the operation that request names, and its state at its receipt.
 func (f *ReadForwarder) verifyOperation(
-	request operationRequest, response *apiv1.GetOperationStatusResponse,
+	ctx context.Context, request operationRequest, response *apiv1.GetOperationStatusResponse,
 ) (*apiv1.GetOperationStatusResponse, *chain.PaymentState, error) {
 	if len(response.GetReceipt()) == 0 {
 		return nil, nil, errNoProof
@@ -178,22 +183,48 @@ func (f *ReadForwarder) verifyOperation(
 		Tip:       &apiv1.Tip{Height: position.Height},
 	}
 	setReceipt(verified, receipt, position)
-	// No receipt shows an alias, so a server could pass off any chosen ID's receipt as that of one.
 	state, err := chain.NewPaymentState(f.server.getProtocol(position.Height), request.GetSigner(), request.GetId(), receipt)
+	if err == nil {
+		return verified, state, nil
+	}
+	// No receipt shows an alias, so a server could pass off any chosen ID's receipt as that of one.
+	if err := f.confirmPosition(ctx, request, position); err != nil {
+		return nil, nil, err
+	}
+	state, err = f.server.buildPaymentState(request, receipt)
 	return verified, state, err
 }
 
+// confirmPosition fails unless more than a third of stake names position as the use of the ID of request.
+func (f *ReadForwarder) confirmPosition(ctx context.Context, request operationRequest, position chain.Position) error {
+	lookup := &apiv1.FindConsumedIdsRequest{Signer: request.GetSigner(), Ids: []string{request.GetId()}, MinHeight: position.Height}
+	response, err := f.fetchConfirmed(ctx, consumedIDsProcedure, lookup)
+	if err != nil {
+		return err
+	}
+	expected := &apiv1.FindConsumedIdsResponse{
+		Consumed: []*apiv1.ConsumedId{{Height: position.Height, Index: uint32(position.Index)}},
+		Tip:      &apiv1.Tip{Height: position.Height},
+	}
+	if !proto.Equal(expected, response) {
+		return fmt.Errorf("the operation at %v has not consumed id %q", position, request.GetId())
+	}
+	return nil
+}
+
 func verifyStatus(
-	f *ReadForwarder, request *apiv1.GetOperationStatusRequest, response *apiv1.GetOperationStatusResponse,
+	ctx context.Context, f *ReadForwarder, request *apiv1.GetOperationStatusRequest,
+	response *apiv1.GetOperationStatusResponse,
 ) (*apiv1.GetOperationStatusResponse, error) {
-	verified, _, err := f.verifyOperation(request, response)
+	verified, _, err := f.verifyOperation(ctx, request, response)
 	return verified, err
 }
 
 func verifyPaymentState(
-	f *ReadForwarder, request *apiv1.GetPaymentStateRequest, response *apiv1.GetPaymentStateResponse,
+	ctx context.Context, f *ReadForwarder, request *apiv1.GetPaymentStateRequest,
+	response *apiv1.GetPaymentStateResponse,
 ) (*apiv1.GetPaymentStateResponse, error) {
-	status, state, err := f.verifyOperation(request, response.GetOperationStatus())
+	status, state, err := f.verifyOperation(ctx, request, response.GetOperationStatus())
 	if err != nil {
 		return nil, err
 	}

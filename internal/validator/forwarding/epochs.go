@@ -19,6 +19,7 @@ const (
 	maxHeldCommits = 32
 	// epochCostBytes is the charge for an epoch change, about that of 120 validators.
 	epochCostBytes = 16 << 10
+	pollInterval   = 5 * time.Second
 )
 
 // heldCommit is encoded, so that it does not keep its frame in memory.
@@ -34,6 +35,7 @@ type epochTracker struct {
 	changes       atomic.Pointer[[]chain.EpochChange]
 	held          []heldCommit
 	nextRequestAt time.Duration
+	polledAt      time.Duration
 }
 
 func (t *epochTracker) listChanges() []chain.EpochChange {
@@ -59,15 +61,35 @@ func (t *epochTracker) findEpoch(view component.View, header *chain.Header) *cha
 	announced := t.getEpoch(view, header.Height+t.sender.env.PipelineDepth)
 	if header.NextEpochHash != announced.GetHash() && header.Height > view.Height && view.Now >= t.nextRequestAt {
 		// The header is not verified, so its sender does not choose the source.
-		if source := t.sender.chooseCommitSource(view); source != nil && source.Protocol >= wire.ReadPeerProtocol {
+		if t.requestChange(view) {
 			t.nextRequestAt = view.Now + t.sender.getTimeout()
-			t.sender.pacer.sendMessage(view, source, &wire.EpochRequest{AfterNumber: t.getEpoch(view, math.MaxUint64).Number})
 		}
 	}
 	if epoch := t.getEpoch(view, header.Height); header.EpochHash == epoch.GetHash() {
 		return epoch
 	}
 	return nil
+}
+
+// requestChange asks a server for the change after the latest known epoch. It answers only if there is one.
+func (t *epochTracker) requestChange(view component.View) (isSent bool) {
+	source := t.sender.chooseCommitSource(view)
+	if source == nil || source.Protocol < wire.ReadPeerProtocol {
+		return false
+	}
+	t.sender.pacer.sendMessage(view, source, &wire.EpochRequest{AfterNumber: t.getEpoch(view, math.MaxUint64).Number})
+	return true
+}
+
+// pollChange requests the next change every pollInterval while isIdle, which means that no forwarded commit would show
+// it. A client that has learned of this validator's new key elsewhere sends nothing until the validator presents it.
+func (t *epochTracker) pollChange(view component.View, isIdle bool) {
+	if !isIdle {
+		t.polledAt = view.Now
+	} else if view.Now >= t.polledAt+pollInterval {
+		t.polledAt = view.Now
+		t.requestChange(view)
+	}
 }
 
 // holdCommit keeps a commit of an unknown epoch.

@@ -173,6 +173,7 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 		clear(f.commits.indirect)
 		f.commits.prefetches = nil
 	}
+	f.commits.epochs.pollChange(view, f.IsActive() && !f.isSiteForwarding(view.Now))
 	f.requestOverdueCommits(view)
 	if len(f.pending) == 0 {
 		return nil

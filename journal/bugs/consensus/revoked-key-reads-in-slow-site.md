@@ -9,7 +9,7 @@ answered with a balance that arose after the revocation.
 
 **Fix.** The request names the client's signer and key. The server checks them after the read, so against a state that is at least as recent as the answer. The client gets "not ready".
 
-**What remains.** Like any validator that lags, the forwarder accepts the key's connection until it has the revocation's block. It gives that client its own old blocks and the latest header that it has
-verified. A faulty server can skip the check, but it can publish the ledger anyway.
+**What remains.** Like any validator that lags, the forwarder accepts the key's connection until it has the revocation's block. It gives that client its own old blocks. A later test found that it also gave the latest header that it had
+verified; that now needs a forwarded answer for the key within the last 30 s. A faulty server can skip the check, but it can publish the ledger anyway.
 
 **Test.** `TestForwardedReadFailsWithAKeyThatOnlyOtherSitesKnowToBeRevoked`.

@@ -42,8 +42,25 @@ With `--id`, 3 s go to the optional update of the index, and 7.5 s to the block 
 
 ## Limits
 
-- The gateway, `import`, and a command that must search the index need every block, and stay unavailable. They would need a certified list of one member's entries.
+- The gateway, `import`, and a command that must search the index need every block, and stay unavailable. See [below](#an-index-in-a-slow-site).
 - A receipt of an epoch that had ended before the validator's tip is not forwarded, since those keys may be retired.
-- Each refresh of the keys transfers the whole list of members. With 1,000 members and many clients that exceeds the site's budget; it was not measured.
+- Each refresh of the keys costs a commit and [up to 6 KB](../../bugs/consensus/many-participants-stop-slow-site.md) more. Many clients can exceed the site's budget; that was not measured.
+- `status` of a transfer prints "returned at least 0.00". That is its true fallback after 3 s, and the state needs two further reads across the links.
 - A payment key that is added during the fault is unknown in the site until it has caught up.
 - A denial costs about 50 small requests with 120 validators. That was not measured.
+
+## An index in a slow site
+
+This was not built. An index that misses one entry lets an ID pay again, so the excerpts of one remote server are not enough: each has a proof, but nothing proves that none is missing.
+Protocol 6 certifies a count of each member's operations, which closes that gap. The work, from reading the code:
+
+| Part | Change |
+|---|---|
+| Server | Build one member's `proof.Segment` from the block log. Today only the firm's own validator keeps one. A scan of whole blocks for each member of a slow site needs a budget, or an index by member |
+| Link | A segment has a commit per excerpt, about 6 KB with 120 validators, and a flow starts at 6 KB/s in a site of 20. It must use the commits that the site already has, or one commit and the headers |
+| Validator | Verify the segment and the count at its last height. Its SDK trusts it as the keeper of the history |
+| SDK | `FirmReader` takes a history only for pruned blocks, and only under protocol 6 may it take one for recent blocks |
+| Index | It counts as current only after the comparison of the count, so each step needs one more forwarded proof |
+| Gateway | `history.Follow` streams whole blocks, and readiness demands a fresh view. Both need a mode that polls, at over 1 s for each read |
+
+Under protocol 5 it stays impossible, unless more than a third of stake confirms each segment.

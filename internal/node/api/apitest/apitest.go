@@ -127,6 +127,8 @@ type Validator struct {
 	IsSignerDown bool
 	// ChangeReadResponse, if set, replaces the body of each answer to a forwarded read.
 	ChangeReadResponse atomic.Pointer[func(body []byte) []byte]
+	// ForwardedEpochs are the changes that the validator has learned without their blocks, if any.
+	ForwardedEpochs atomic.Pointer[[]chain.EpochChange]
 	// Credits are those that the server advertises, if any.
 	Credits atomic.Pointer[mempool.Credits]
 

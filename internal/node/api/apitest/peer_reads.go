@@ -37,10 +37,18 @@ func (p peerReads) SendResponse(peer string, call wire.ReadCall) {
 
 func (p peerReads) FindEpochs(*chain.Header) (epoch, next *chain.Epoch, err error) {
 	epoch = p.own.epoch.Load()
+	for _, change := range p.ListEpochChanges() {
+		epoch = change.Epoch
+	}
 	return epoch, epoch, nil
 }
 
-func (peerReads) ListEpochChanges() []chain.EpochChange { return nil }
+func (p peerReads) ListEpochChanges() []chain.EpochChange {
+	if changes := p.own.ForwardedEpochs.Load(); changes != nil {
+		return *changes
+	}
+	return nil
+}
 
 // GetForwardedReads returns that part of the running server.
 func (v *Validator) GetForwardedReads() *api.ReadForwarder { return v.server.Load().ForwardedReads }
