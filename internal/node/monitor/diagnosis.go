@@ -49,6 +49,9 @@ func (l *findingList) add(severity, code, format string, arguments ...any) {
 	*l = append(*l, Finding{code, severity, fmt.Sprintf(format, arguments...)})
 }
 
+const bypassedText = "This site's links are slow. The other sites commit without it, and this validator forwards its " +
+	"clients' batches to them."
+
 func formatMs(milliseconds int64) string {
 	return (time.Duration(milliseconds) * time.Millisecond).Round(100 * time.Millisecond).String()
 }
@@ -128,6 +131,9 @@ func (r *Report) diagnose() []Finding {
 			"and no connected validator has them. Start the node on which \"wickerline fork keep\" ran. If that is an "+
 			"observer and it runs, import its snapshot into a validator; see the runbook for forks.",
 			r.KeptHeight)
+		checks = []func(*findingList){r.checkProcess, r.checkResources}
+	} else if r.IsBypassed { // The others would blame the peers whose votes the links no longer carry.
+		findings.add(SeverityWarning, "slow_site", "%s Check this site's network.", bypassedText)
 		checks = []func(*findingList){r.checkProcess, r.checkResources}
 	} else if r.isResuming() {
 		findings.add(SeverityWarning, "resuming", "%s", resumingText)
@@ -229,7 +235,7 @@ func (r *Report) checkProcess(findings *findingList) {
 			"Each vote of this validator waits at least %d ms for %s. Blocks slow down as soon as a quorum needs it.",
 			r.SigningDelayMs, cause)
 	}
-	if r.IsCutOff {
+	if r.IsCutOff && !r.IsBypassed {
 		findings.add(SeverityCritical, "cut_off", cutOffText)
 	}
 	if r.Duplicates.IsRefused {

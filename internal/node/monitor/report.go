@@ -21,6 +21,8 @@ type Report struct {
 	Ready   bool       `json:"ready"`
 	// IsCutOff means that the chain can commit without this validator's knowledge.
 	IsCutOff bool `json:"cut_off,omitempty"`
+	// IsBypassed means that the other sites commit without this one, whose links are slow.
+	IsBypassed bool `json:"bypassed,omitempty"`
 	// IsDiskBehind means that a decided block has waited for seconds for this validator's disk.
 	IsDiskBehind bool `json:"disk_behind,omitempty"`
 	// HasFoundDuplicate means that a vote of another process with its key has stopped this validator from signing.
@@ -174,6 +176,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	}
 	r.IsDiskBehind, r.HasJustResumed = status.IsDiskBehind, status.HasJustResumed
 	r.BlockSyncDelayMs = status.BlockSyncDelay.Milliseconds()
+	r.IsBypassed = status.IsBypassed
 	r.StopRehearsal = status.StopRehearsal
 	r.KeptHeight = status.KeptHeight
 	r.HasFoundDuplicate = status.HasFoundDuplicate

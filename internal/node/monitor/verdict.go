@@ -62,6 +62,8 @@ func (r *Report) buildChainVerdict() Verdict {
 	case r.lacksKeptBlocks():
 		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
 			"This validator is at height %d, and waits for the canonical blocks through %d.", r.Height, r.KeptHeight)}
+	case r.IsBypassed:
+		return Verdict{State: StateDegraded, Text: bypassedText}
 	case r.isResuming():
 		return Verdict{State: StateCatchingUp, Text: resumingText}
 	case r.isBehind():

@@ -39,6 +39,8 @@ type Status struct {
 	// IsCutOff means that it would be ready, but the chain can commit without its knowledge. Its blocks are
 	// valid, and its state may be stale.
 	IsCutOff bool
+	// IsBypassed means that the other sites commit without this one, whose links are slow, and that it forwards batches.
+	IsBypassed bool
 	// IsDiskBehind means that others have applied a block that has waited for seconds for this validator's disk.
 	IsDiskBehind bool
 	// HasCaughtUpOnce means that the validator has caught up since its start. It is false on an observer.
@@ -254,6 +256,7 @@ func (r *Replica) GetStatus() Status {
 	status.SigningDelay = r.voter.GetSigningDelay()
 	status.BlockSyncDelay = r.log.GetSyncDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
+	status.IsBypassed = r.forwarder.IsActive() && r.peers.Throttle.IsIsolated()
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
 	status.HasCaughtUpOnce = !r.config.IsObserver && r.voter.Rejoin.HasCaughtUpOnce(view) && !view.IsSuspended
 	status.AcceptsBatches = AcceptsBatches(r)
