@@ -33,8 +33,9 @@ type config struct {
 	pipelineDepth int
 	parameters    chain.Parameters
 	options       replica.Options
-	// peerProtocol, if not 0, is the one that every connection has negotiated.
-	peerProtocol uint32
+	// peerProtocol, if not 0, is the one that every connection has negotiated, and remotePeerProtocol that of the
+	// connections between sites.
+	peerProtocol, remotePeerProtocol uint32
 	// syncDelay is the longest normal duration of a background job, such as a sync.
 	syncDelay time.Duration
 	// behaviors has the Byzantine firms, by index.

@@ -37,9 +37,11 @@ func countForwardedBytes(message wire.Message) int {
 	return 0
 }
 
-func startCrawl(t *testing.T) crawlScenario {
+func startCrawl(t *testing.T) crawlScenario { return startCrawlWithConfig(t, newConfig(1, 8, 4)) }
+
+func startCrawlWithConfig(t *testing.T, config config) crawlScenario {
 	t.Parallel()
-	s := crawlScenario{scenario: startScenario(t, newConfig(1, 8, 4))}
+	s := crawlScenario{scenario: startScenario(t, config)}
 	s.origin = s.machines[0]
 	s.heal = s.addLinkFault(linkFault{selects: crossesSlowLink, delay: 500 * time.Millisecond})
 	s.waitUntil("the origin forwards", 2*time.Second, s.isForwarding)

@@ -174,3 +174,29 @@ func TestSlowSiteThatNoQuorumNeedsLimitsNoBlockInAStall(t *testing.T) {
 	undo()
 	s.waitForBlocks(20, 5*time.Second)
 }
+
+// Blocks that were proposed before the verdict have their full size. Expected: no gap between blocks exceeds 8 s.
+func TestKnownIssueLargeBlocksAtTheOnsetStallAChainThatNeedsTheSlowSite(t *testing.T) {
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := range uint64(3) {
+		s := startScenario(t, newConfig(seed+1, 4, 4))
+		s.machines[3].isKeptDown = true
+		s.machines[3].kill()
+		s.runFor(time.Second)
+		for index := range 12 {
+			_ = s.machines[1+index%2].submit(s.clients.buildLargeBatch(index%2, 400))
+		}
+		s.addLinkFault(linkFault{selects: crossesSlowLink, delay: 500 * time.Millisecond, bytesPerSecond: 125_000})
+		var longestGap time.Duration
+		for endAt := s.now + 40*time.Second; s.now < endAt; {
+			startedAt, height := s.now, s.history.getHeight()
+			s.waitUntil("a block commits", time.Minute, func() bool { return s.history.getHeight() > height })
+			longestGap = max(longestGap, s.now-startedAt)
+		}
+		gaps = append(gaps, longestGap)
+	}
+	slices.Sort(gaps)
+	t.Log(gaps)
+	require.Greater(t, gaps[1], 8*time.Second)
+}
