@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/sdk/proof"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -23,7 +24,10 @@ func (h *History) checkBranch(blockLog *blocklog.Store, segment *proof.Segment) 
 	if last.ChainID != h.options.ChainID || isKnown && hash != last.ComputeHash() {
 		return true, fmt.Errorf("its block %d is of another chain or branch", last.Height)
 	}
-	return isKnown || last.Height < h.options.GetState().GetMountainRange().FirstHeight, nil
+	rules, appliedHeight := h.options.GetState().GetGovernance()
+	precedesRange := last.Height < h.options.GetState().GetMountainRange().FirstHeight ||
+		rules.Protocol.Version < chain.ProtocolV5 && last.Height <= appliedHeight
+	return isKnown || precedesRange, nil
 }
 
 // checkFile discards file if it is missing, damaged or of another branch.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
@@ -87,4 +88,13 @@ func TestReceivedSegmentNamesNoPathOutsideTheHistory(t *testing.T) {
 	}
 	_, err = decodeReceivedSegment(bytes.Replace(message, []byte(testFirm), []byte("../../ab"), 1))
 	require.ErrorContains(t, err, "characters")
+}
+
+func TestExchangeBeforeProtocolV5TakesTheAppliedBlocks(t *testing.T) {
+	blockLog, state := openBlockLog(t), new(testState)
+	state.setSponsor("")
+	state.rules.Load().Protocol.Version = chain.ProtocolV4
+	validator, standby := state.openHistory(disk.NewMemory(), Options{}), openHistory(disk.NewMemory(), Options{})
+	standby.SaveBlocks(t.Context(), blockLog, 48)
+	require.Equal(t, [2]int{2, 0}, runExchange(t, validator, standby, blockLog))
 }
