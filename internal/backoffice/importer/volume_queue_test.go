@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,4 +57,26 @@ func TestInterruptedWaitForVolumeEndsWithoutFinalFailures(t *testing.T) {
 		require.Equal(t, volumeRowCount, summary.Outcomes[OutcomeSettled], summary.StopCause)
 		f.requireCredited(volumeRowCount)
 	})
+}
+
+func TestFileAtItsVolumeOutlastsAShortStallAndEndsInALongOne(t *testing.T) {
+	for stall, isCompleted := range map[time.Duration]bool{apitest.Timeout * 2 / 3: true, 10 * apitest.Timeout: false} {
+		apitest.RunInVirtualTime(t, func(t *testing.T) {
+			limit := apitest.LimitVolume("firm-000", volumeBytesPerSecond, 0)
+			f := newFixture(t, apitest.Start(t, apitest.Options{InterceptBatch: limit}))
+			ctx, cancel := context.WithCancel(t.Context())
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer cancel()
+			group.Go(func() {
+				for ticks := time.Tick(500 * time.Millisecond); ctx.Err() == nil; <-ticks {
+					if elapsed := time.Since(f.startedAt) - apitest.Timeout*2/3; elapsed < 0 || elapsed > stall {
+						f.CommitBlock()
+					}
+				}
+			})
+			summary, _ := f.submit(ctx, f.validate(buildFile(3*volumeRowCount)))
+			require.Equal(t, isCompleted, summary.Outcomes[OutcomeSettled] == 3*volumeRowCount, summary.StopCause)
+		})
+	}
 }

@@ -84,8 +84,13 @@ func (m *Machine[Token]) completeCall(call *Call[Token], completion Completion[T
 	m.queue.completions = append(m.queue.completions, completion)
 }
 
-func (m *Machine[Token]) newTimeoutError() error {
-	return errors.Join(fmt.Errorf("no receipt within %s", m.config.Timeout), m.pool.lastFailure)
+// newTimeoutError includes a *VolumeError if the volume has been the limit since receivedAt.
+func (m *Machine[Token]) newTimeoutError(receivedAt time.Time) error {
+	timeout := fmt.Errorf("no receipt within %s", m.config.Timeout)
+	if m.volume.refusedAt.After(receivedAt) {
+		return errors.Join(timeout, m.volume.cause, m.pool.lastFailure)
+	}
+	return errors.Join(timeout, m.pool.lastFailure)
 }
 
 // expireCalls answers the calls that have timed out. A batch that was sent remains: it still loads the network, its
@@ -98,10 +103,10 @@ func (m *Machine[Token]) expireCalls(now time.Time) {
 			break
 		}
 		if sub.batches == nil || sub.sentAt.IsZero() {
-			m.finishPending(now, sub, m.newTimeoutError())
+			m.finishPending(now, sub, m.newTimeoutError(sub.openedAt))
 			continue
 		}
-		q.abandonSubmission(sub, m.newTimeoutError())
+		q.abandonSubmission(sub, m.newTimeoutError(sub.openedAt))
 		m.retries.addRemainingOriginals(now, sub)
 	}
 	for q.suspended.Len() > 0 && m.checkAlarm.checkDue(now, q.getFirst(&q.suspended).expiresAt) {
@@ -110,7 +115,7 @@ func (m *Machine[Token]) expireCalls(now time.Time) {
 	var cause error
 	for expired := m.retries.takeExpiredRetry(now, &m.checkAlarm); expired != nil; {
 		if cause == nil {
-			cause = m.newTimeoutError()
+			cause = m.newTimeoutError(expired.ReceivedAt)
 		}
 		m.completeCall(&expired.Call, Completion[Token]{Cause: cause, IsPending: true})
 		expired = m.retries.takeExpiredRetry(now, &m.checkAlarm)
@@ -159,7 +164,8 @@ func (m *Machine[Token]) finishOriginals(now time.Time, sub *submission[Token], 
 			case m.isClosed:
 				m.completeCall(&attached.Call, Completion[Token]{Cause: ErrClosed, IsPending: true})
 			case !now.Before(attached.getDeadline(m.config.Timeout)):
-				m.completeCall(&attached.Call, Completion[Token]{Cause: m.newTimeoutError(), IsPending: true})
+				cause := m.newTimeoutError(attached.ReceivedAt)
+				m.completeCall(&attached.Call, Completion[Token]{Cause: cause, IsPending: true})
 			default:
 				m.addCall(now, &attached.Call)
 			}

@@ -50,7 +50,9 @@ type callDemand struct {
 type volumeLimit struct {
 	// The limit applies from startedAt until endsAt.
 	startedAt, endsAt time.Time
-	cause             *VolumeError
+	// cause is the latest refusal at a new height, at refusedAt.
+	cause     *VolumeError
+	refusedAt time.Time
 	// height is the highest of a refusal since the last result.
 	height uint64
 	// paidWeight is that of the batches with a result since windowStart.
@@ -117,6 +119,7 @@ func (m *Machine[Token]) handleVolumeRefusal(now time.Time, sub *submission[Toke
 		v.height = height
 		v.endsAt = now.Add(volumeLimitTimeout + m.latency.mean)
 		v.cause = &VolumeError{cause}
+		v.refusedAt = now
 		v.measureRate(now, m.queue.sumAdmittedWeight(sub, v.startedAt)+max(sub.weight, minBatchBytes))
 	}
 	m.delayOverloaded(now, sub, cause)
