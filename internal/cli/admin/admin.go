@@ -110,7 +110,7 @@ a prediction, and --json has "prediction": true.
 A standby is safe to stop while another process holds the remote signer.
 
 Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,
-		Example: "  wickerline safe-to-stop --wait 30m && systemctl restart wickerline",
+		Example: "  sudo wickerline safe-to-stop --wait 30m && sudo systemctl restart wickerline",
 	}
 	command.Flags().Uint64Var(&marginStake, "margin", 0,
 		"spare `STAKE` that must remain, for validators that fail or stop without this check")
