@@ -27,7 +27,7 @@ func countBatchIDs(t *testing.T, config Config) int {
 	operations := []Operation{NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR")}
 	deadline := time.Now().Add(time.Hour)
 	for range signingCount {
-		batch, err := c.key.signBatch(&c.config, deadline.UnixMilli(), operations, true, deadline)
+		batch, err := c.key.signBatch(&c.config, deadline.UnixMilli(), operations, true)
 		require.NoError(t, err)
 		batchIDs[batch.ID] = true
 	}

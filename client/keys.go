@@ -6,8 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -54,8 +53,8 @@ type paymentKey struct {
 	signer    crypto.Signer
 	publicKey PublicKey
 	local     *PrivateKey // nil for Config.KeySigner.
-	// abandonedCall is closed when the last signature of a batch that has timed out returns. Only signBatch uses it.
-	abandonedCall chan struct{}
+	// isSigning is set while a goroutine of startSignature waits for signer.
+	isSigning atomic.Bool
 }
 
 // newPaymentKey returns nil if config has no key.
@@ -78,41 +77,30 @@ func newPaymentKey(config Config) (*paymentKey, error) {
 	return &paymentKey{signer: config.KeySigner, publicKey: PublicKey(publicKey)}, nil
 }
 
-// timedSigner is a paymentKey whose signature fails at expiresAt, and at once while such a signature has not returned.
-type timedSigner struct {
-	key       *paymentKey
-	expiresAt time.Time
-}
-
-func (s timedSigner) Public() crypto.PublicKey { return s.key.signer.Public() }
-
-func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	if s.key.abandonedCall != nil {
-		select {
-		case <-s.key.abandonedCall:
-		default:
-			return nil, errors.New("it has not answered an earlier request, which has timed out")
-		}
+// startSignature runs signBatch on a goroutine. Unless it returns an error, it calls onResult once, by expiresAt. It
+// fails while a signature that has timed out has not returned.
+func (k *paymentKey) startSignature(
+	signBatch func() (*Batch, error), expiresAt time.Time, onResult func(*Batch, error),
+) error {
+	if k.isSigning.Swap(true) {
+		return signingError{errors.New("it has not answered an earlier request, which has timed out")}
 	}
-	var signature []byte
-	var err error
-	done, ownMessage := make(chan struct{}), slices.Clone(message)
+	timer := time.AfterFunc(time.Until(expiresAt), func() {
+		onResult(nil, signingError{errors.New("it did not answer within the operation's timeout")})
+	})
 	go func() {
-		defer close(done)
-		signature, err = s.key.signer.Sign(random, ownMessage, options)
+		batch, err := signBatch()
+		k.isSigning.Store(false)
+		if timer.Stop() {
+			onResult(batch, err)
+		}
 	}()
-	select {
-	case <-done:
-		return signature, err
-	case <-time.After(time.Until(s.expiresAt)):
-		s.key.abandonedCall = done
-		return nil, errors.New("it did not answer within the operation's timeout")
-	}
+	return nil
 }
 
-// signBatch waits for Config.KeySigner until expiresAt. It is not safe for concurrent use.
+// signBatch blocks for as long as Config.KeySigner does.
 func (k *paymentKey) signBatch(
-	config *Config, deadlineMs int64, operations []Operation, isVersion2 bool, expiresAt time.Time,
+	config *Config, deadlineMs int64, operations []Operation, isVersion2 bool,
 ) (*Batch, error) {
 	signWithKey := func(key chain.SigningKey) (*Batch, error) {
 		if !isVersion2 {
@@ -126,7 +114,7 @@ func (k *paymentKey) signBatch(
 		return signWithKey(k.local)
 	}
 	var attempt externalkey.Attempt
-	batch, err := signWithKey(attempt.Wrap(timedSigner{k, expiresAt}))
+	batch, err := signWithKey(attempt.Wrap(k.signer))
 	if attempt.Err != nil {
 		return nil, signingError{attempt.Err}
 	}

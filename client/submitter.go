@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -232,22 +233,23 @@ func (s *submitter) CloseSession(id submission.SessionID) {
 func (s *submitter) SignBatch(
 	deadlineMs int64, operations []Operation, isVersion2 bool, expiresAt time.Time,
 ) (*Batch, error) {
-	signBatch := func() (*Batch, error) {
-		config := &s.client.config
-		batch, err := s.client.key.signBatch(config, deadlineMs, operations, isVersion2, expiresAt)
+	key, config := s.client.key, &s.client.config
+	signBatch := func() (*Batch, error) { return key.signBatch(config, deadlineMs, operations, isVersion2) }
+	reportBatch := func(batch *Batch, err error) (*Batch, error) {
 		if err == nil && config.OnBatchSigned != nil {
 			config.OnBatchSigned(batch.ID)
 		}
 		return batch, err
 	}
-	if s.client.key.local != nil {
-		return signBatch()
+	if key.local != nil {
+		return reportBatch(signBatch())
 	}
-	go func() { // Config.KeySigner can hang, so it must not hold the mutex.
-		batch, err := signBatch()
+	// Config.KeySigner can hang, so it must not hold the mutex.
+	err := key.startSignature(signBatch, expiresAt, func(batch *Batch, err error) {
+		batch, err = reportBatch(batch, err)
 		s.applyInput(func(now time.Time) { s.machine.HandleSignature(now, batch, err) })
-	}()
-	return nil, submission.ErrSignaturePending
+	})
+	return nil, cmp.Or(err, submission.ErrSignaturePending)
 }
 
 func (s *submitter) GetVerifiedHeight() uint64 { return s.client.GetVerifiedHeight() }
