@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -134,4 +135,24 @@ func TestRepeatOfAMessageOfAnEarlierReleaseGetsItsOutcome(t *testing.T) {
 			require.Equal(t, statusFailed, sendRecall(strings.Replace(exact, "EUR", "CHF", 1)))
 		})
 	}
+}
+
+func TestMessageThatFindsTheQueueFullGets503(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitContinuously(time.Second)
+		i := startInstance(t, network, 0, func(config *Config) {
+			clientConfig := network.GetClientConfig(0)
+			clientConfig.MaxPending = 1
+			config.Importer.Client = apitest.NewClient(t, clientConfig)
+			config.Importer.Verifier = clientConfig.Verifier
+		})
+		for id, expectedCode := range []int{http.StatusAccepted, http.StatusServiceUnavailable} {
+			path := strings.Replace(formatMessagePath(strconv.Itoa(id)), "60s", "100ms", 1)
+			received := i.sendRequest("PUT", path, payToken, requestToPay)
+			require.Equal(t, expectedCode, received.statusCode, "%s", received.body)
+			require.Equal(t, id == 1, strings.Contains(string(received.body), client.ErrQueueFull.Error()))
+		}
+	})
 }

@@ -353,6 +353,7 @@ components:
         403 the token lacks the right, 409 a cursor or hold reference from before a fork,
         410 a cursor before the start of the index, 413
         too large, 415 wrong Content-Type, 422 invalid values, 503 not ready, overloaded, or the body has arrived too slowly.
+        Any other 5xx is a proxy's, and its outcome is unknown.
       content:
         application/json:
           schema:
@@ -373,7 +374,7 @@ components:
           type: string
           maxLength: 36
           description: Identifies the payment permanently. Required unless the path has it. A version 4 UUID is its UETR.
-        created_at: {type: string, format: date-time, description: Not in the future. A repeat has the same value.}
+        created_at: {type: string, format: date-time, description: At most 2 s ahead. A repeat has the same value.}
         debit_account: {type: string}
         credit_account: {type: string}
         amount: {$ref: "#/components/schemas/Amount"}

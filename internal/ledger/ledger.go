@@ -88,8 +88,8 @@ type contents struct {
 	workspace *workspace
 }
 
-// Ledger is the replicated state. Execute, Commit and StartCheckpoint are called from one
-// thread, the consensus thread. The other methods are safe from any goroutine and show committed state.
+// Ledger is the replicated state. Commit and StartCheckpoint are called from one thread, the consensus thread, which
+// may run Execute as a background job. The other methods are safe from any goroutine and show committed state.
 type Ledger struct {
 	files   stateFiles
 	chainID chain.Hash

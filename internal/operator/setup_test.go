@@ -68,6 +68,7 @@ func TestDeploymentGuide(t *testing.T) {
 				name, strings.Join(descriptors, " "),
 			),
 		)
+		require.Contains(t, summaries[len(summaries)-1], "payments a second that a member's volume allows")
 		require.Contains(t, run("genesis check ./%s/genesis.json ./%[1]s/descriptor.json ./bank.json", name),
 			name+" matches")
 		node := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "node", "--home", filepath.Join(root, name))

@@ -87,4 +87,17 @@ describe("a firm without volume", { timeout: 300_000 }, () => {
     const cancel = await client.submitOperation({ kind: "cancel", id: hold.id, createdAtMs: hold.createdAtMs });
     assert.equal(cancel.result.outcome, "cancelled");
   });
+
+  test("it refuses at once what would be too late behind its backlog", async (context) => {
+    const client = devnet.createClient("firm-000", { timeoutMs: 600_000 });
+    context.after(() => client.closeConnections());
+    for (let index = 0; index < 200; index++) client.submitOperation(createTransfer(1n)).catch(() => {});
+    // A hold is queued, and ends as pending, until the client has measured its rate.
+    let error: unknown;
+    for (let attempt = 0; attempt < 5 && !(error instanceof VolumeError); attempt++) {
+      const hold: Hold = { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 20_000) };
+      error = await client.submitOperation(hold).catch((cause: unknown) => cause);
+    }
+    assert.ok(error instanceof VolumeError, String(error));
+  });
 });

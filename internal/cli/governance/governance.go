@@ -363,7 +363,11 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 			fmt.Sprintf("%s in %s with key %s", observer.Name, observer.Site, observer.Key))
 	}
 	for _, issuer := range state.Issuers {
-		fields = append(fields, "issuer", issuer.Name+" of "+strings.Join(issuer.Currencies, ", "))
+		if state.IsAdministered(issuer.Name) {
+			fields = append(fields, "administered", issuer.Name)
+		} else {
+			fields = append(fields, "issuer", issuer.Name+" of "+strings.Join(issuer.Currencies, ", "))
+		}
 	}
 	if err := display.WriteFields(w, fields...); err != nil {
 		return err

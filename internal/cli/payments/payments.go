@@ -49,7 +49,8 @@ func newHoldCommand() *cobra.Command {
 		})
 }
 
-const lateReturnAdvice = `to return a payment from before the ID retention, pass a pacs.004 to "wickerline import"`
+const lateReturnAdvice = `the ID of an imported payment is its UETR, if it has one; ` +
+	`to return a payment from before the ID retention, pass a pacs.004 to "wickerline import"`
 
 // answerBuilder returns the operation that answers original, with the ID and the creation time of base.
 type answerBuilder func(
