@@ -17,7 +17,7 @@ import (
 
 const paymentVectorsPath = "testdata/payment_vectors.json"
 
-// paymentVectorFile is the schema of paymentVectorsPath, which docs/reference/formats.md describes.
+// paymentVectorFile is the schema of paymentVectorsPath, which testdata/README.md describes.
 type paymentVectorFile struct {
 	ChainID    chain.Hash               `json:"chain_id"`
 	Keys       []memberKeyVector        `json:"keys"`

@@ -26,7 +26,7 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// vectorFile is the schema of vectorsPath, which docs/reference/formats.md describes.
+// vectorFile is the schema of vectorsPath, which testdata/README.md describes.
 type vectorFile struct {
 	Genesis    []genesisVector   `json:"genesis"`
 	Batches    []batchVector     `json:"batches"`

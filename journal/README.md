@@ -206,6 +206,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [separate-machine-faults](decisions/testing/separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
 | [benchmark-design](decisions/testing/benchmark-design.md) | How does the benchmark load, observe and audit a network? |
 | [link-emulator](decisions/testing/link-emulator.md) | How are six sites emulated on one machine? |
+| [corrections-of-the-manual](decisions/testing/corrections-of-the-manual.md) | Which errors of the manual are corrected, and do the new tests fail without their fixes? |
 | [figures-before-0.2.0](decisions/testing/figures-before-0.2.0.md) | What did faults, high rates and an upgrade cost before the present data path? |
 | [shared-machine](decisions/testing/shared-machine.md) | How do 120 validators share 32 cores? |
 | [catch-up-on-one-machine](decisions/testing/catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |

@@ -124,7 +124,7 @@ type GeneratorReport struct {
 	CPUCores     float64      `json:"cpu_cores"`
 	PeakRSSBytes uint64       `json:"peak_rss_bytes"`
 	Schedulings  []Scheduling `json:"scheduling"`
-	// MachineCores covers all processes of the generator's machine during the load.
+	// MachineCores has the machine's cores in each state of /proc/stat during the load; steal is what its hypervisor withheld.
 	MachineCores MachineCores `json:"machine_cores"`
 	// MaxScheduleLagMs is the longest delay between a row's scheduled time and its submission.
 	MaxScheduleLagMs  int64 `json:"max_schedule_lag_ms"`

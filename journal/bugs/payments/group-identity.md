@@ -22,10 +22,10 @@ Protocol 3 kept both meanings in one record of the party's ID: the outcome of it
 
 ## Fix
 
-Under protocol 4 a group never touches that record, so a lookup of an ID returns only the firm's own operation. A cancel and a settled
-group write records under keys of their own, and a party names the group by ID and creation time
-([rules](../../../docs/operators/earlier-protocols.md#protocol-4)). Where a cancel can mean either, the ledger does what is safe for both: it cancels
-the own ID, stops the group, and answers `conflict` if the group has settled.
+Under protocol 4 a group never touches that record, so a lookup of an ID returns only the firm's own operation. A cancel
+and a settled group write records under keys of their own, and a party names the group by ID and creation time
+([rules](../../../spec/protocols-1-to-4.md#protocol-4)). Where a cancel can mean either, the ledger does what is safe
+for both: it cancels the own ID, stops the group, and answers `conflict` if the group has settled.
 
 | Option | Why not |
 |---|---|

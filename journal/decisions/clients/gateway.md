@@ -52,7 +52,7 @@ Each use now also follows a read barrier; see [the lagging instance](../../bugs/
 
 ## Speed
 
-Three runs each on a 32-core AMD EPYC, of 7d23d43b and 4250e178. [The guide](../../../docs/firms/gateway.md#speed) has the commands.
+Three runs each on a 32-core AMD EPYC, of 7d23d43b and 4250e178. [The section below](#release-040) has the commands.
 
 | | Before | After |
 |---|---|---|
@@ -82,6 +82,30 @@ The changes were measured only together. In the profiles, on a busy machine:
 - The rest was allocation: a receipt is encoded once, a short message gets no goroutine and no 64 KB buffer, and the collector runs at `GOGC=400` below 850 MiB.
 
 The B-tree rewrites a 4 KB leaf for each hashed key, so expect lower rates on a large index.
+
+### Release 0.4.0
+
+One instance with 4 threads and an empty index, two validators and 1,000 callers on one 32-core AMD EPYC, with
+`--agents` and one payment in each request (`go test ./test/e2e/gateways -run xxx -bench Single -benchtime 150000x`, or
+`60000x` for pacs.008; range of three runs):
+
+| Request | Requests a second | CPU per request | Peak memory |
+|---|---|---|---|
+| JSON | 23,800 to 26,000 | 143 to 157 µs | 468 to 616 MiB |
+| pacs.008 | 12,800 to 13,400 | 286 to 299 µs | 565 to 615 MiB |
+| Instant pacs.008 | 10,700 to 11,700 | 328 to 354 µs | 554 to 667 MiB |
+
+What `--gateway` adds to `wickerline bench --validators 6 --rate 4000 --duration 60s`, in three pairs of runs on 16 cores
+each, in ms:
+
+| Topology | Added to p50 | Added to p99 | From a commit to its events: p50, p99 |
+|---|---|---|---|
+| `reference` with [`loss_percent,0`](../../../docs/firms/devnet.md#topologies) | 2 to 3 | 3 to 4 | 5 to 6, 11 to 21 |
+| `reference`, where the SDK's own p99 varies by 113 | -1 to 13 | -1, 4 and 95 | 6, 35 to 44 |
+
+Not measured are a large index, the receipts of many validators, and the rates above at the latency of a wide-area
+network. A receipt has every epoch change, so `receipts=false` saves more as the chain ages. Without `--agents`,
+a pacs.008 request waits for a [read barrier](../../../docs/internals/read-barrier.md), and for one read of the directory per block.
 
 ## Overload
 

@@ -123,3 +123,9 @@ With that, and eu-west as the slow site: 1,168 transfers/s, a gap of 5.3 s, a p9
   about half passes before the site learns that it is needed.
 - **Few machines cannot fill a link** if each has its own short queue. Simulated: 530 transfers/s with 24 validators, and 1,146 with 60.
 - Read barriers, and dials to stopped validators, still cross the links.
+
+## As built
+
+Proposals and votes enter the site on two paths each. The fetcher requests stripes of 2.6 KB from all machines on all links, within a window that
+follows each link's delay. It changes every minute, or when it does not deliver. A proposer sizes its block only by its own clock and the decided
+blocks, and timeouts grow by two round trips of the slow links.

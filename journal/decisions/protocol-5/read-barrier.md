@@ -35,6 +35,15 @@ frames and signature checks, but not for signing a statement or hashing nonces.
 
 So the proof reaches the client, through `GetFreshnessProof`.
 
+The same command on release 0.4.0:
+
+| Reads/s on each validator | Frames/s from each | Barrier p50 / p99, ms | One proof, bytes | Transfer p50 / p99, ms |
+|---|---|---|---|---|
+| 0 | 415 | | | 371 / 468 |
+| 1 | 595 | 179 / 282 | 8,516 | 369 / 469 |
+| 10 | 804 | 192 / 309 | 8,788 | 370 / 470 |
+| 100 | 945 | 208 / 313 | 9,396 | 371 / 472 |
+
 ## Options that lost, by reasoning only
 
 | Option | Why not |

@@ -1,4 +1,10 @@
-// Command sender floods a network that "wickerline bench prepare" has written. See docs/internals/benchmark.md.
+// Command sender floods a network that "wickerline bench prepare" has written.
+//
+// Prepare a run on separate machines with --set raising the API limits. Twenty seconds into it, start the flood in that
+// firm's site:
+//
+//	go run ./test/e2e/flood/sender -directory run -firm firm-006 -kind settled -duration 300s
+//	scripts/show-flood DIR firm-006 20 320   # after the merge
 package main
 
 import (
