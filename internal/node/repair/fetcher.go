@@ -6,7 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -31,23 +31,23 @@ const (
 )
 
 type pendingRequest struct {
-	peer     string
 	height   uint64
 	response chan response
 }
 
-// fetcher has one request outstanding. Only deliverResponse may be called from other goroutines.
+// fetcher has at most one request outstanding for each source. Calls that name different sources may run concurrently,
+// and deliverResponse may run at any time.
 type fetcher struct {
-	config    Config
-	pending   atomic.Pointer[pendingRequest]
-	demotedAt map[string]time.Time
+	config Config
+	// pending holds a *pendingRequest, and demotedAt a time.Time, by peer.
+	pending, demotedAt sync.Map
 	// failedPeers holds the peers that have not answered a query with a block, until all have failed.
 	failedPeers recent.Map[request, map[string]bool]
 	renamed     map[string]*renamedDirectory
 }
 
 func newFetcher(config Config) *fetcher {
-	f := &fetcher{config: config, demotedAt: map[string]time.Time{}, renamed: map[string]*renamedDirectory{}}
+	f := &fetcher{config: config, renamed: map[string]*renamedDirectory{}}
 	for name, open := range config.RenamedDirectories {
 		f.renamed[name] = &renamedDirectory{name: name, config: &f.config, open: open}
 	}
@@ -62,9 +62,9 @@ func (f *fetcher) closeRenamedDirectories() {
 }
 
 func (f *fetcher) deliverResponse(peer string, answer response) (isExpected bool) {
-	pending := f.pending.Load()
-	if pending == nil || pending.peer != peer || pending.height != answer.height ||
-		!f.pending.CompareAndSwap(pending, nil) {
+	value, _ := f.pending.Load(peer)
+	pending, isPending := value.(*pendingRequest)
+	if !isPending || pending.height != answer.height || !f.pending.CompareAndDelete(peer, pending) {
 		return false
 	}
 	pending.response <- answer
@@ -81,9 +81,10 @@ func (f *fetcher) listSources(failed map[string]bool) []string {
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	ranks := map[string]int64{}
 	for _, peer := range peers {
+		value, _ := f.demotedAt.Load(peer)
 		if failed[peer] {
 			ranks[peer] = math.MaxInt64
-		} else if demotedAt := f.demotedAt[peer]; time.Since(demotedAt) < demotionPeriod {
+		} else if demotedAt, _ := value.(time.Time); time.Since(demotedAt) < demotionPeriod {
 			ranks[peer] = demotedAt.UnixNano()
 		} else if f.config.IsNearby(peer) {
 			ranks[peer] = -1
@@ -112,7 +113,7 @@ func (f *fetcher) fetchAncestors(
 			ancestors = nil
 		}
 		if len(ancestors) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
-			f.demotedAt[peer] = receivedAt
+			f.demotedAt.Store(peer, receivedAt)
 		}
 		timer.Sleep(ctx, verificationIdleFactor*time.Since(receivedAt))
 		return len(ancestors) > 0
@@ -150,9 +151,9 @@ func (f *fetcher) sendRequest(ctx context.Context, peer string, q request) respo
 	if directory := f.renamed[peer]; directory != nil {
 		return directory.answerRequest(q)
 	}
-	pending := &pendingRequest{peer, q.height, make(chan response, 1)}
-	f.pending.Store(pending)
-	defer f.pending.Store(nil)
+	pending := &pendingRequest{q.height, make(chan response, 1)}
+	f.pending.Store(peer, pending)
+	defer f.pending.Delete(peer)
 	f.config.Send(peer, codec.Encode(q))
 	select {
 	case answer := <-pending.response:

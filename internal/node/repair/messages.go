@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"time"
+
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
@@ -42,6 +44,8 @@ type response struct {
 	blocks []blocklog.StoredBlock
 	// ranges replace blocks in the answer to a count of 0. They start at or below height, and the highest is first.
 	ranges []blocklog.Gap
+	// chainTime is the time in which the chain committed blocks, or 0 if that is unknown. It is not encoded.
+	chainTime time.Duration
 }
 
 func (p response) EncodeTo(w *codec.Writer) {

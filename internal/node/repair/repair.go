@@ -63,6 +63,8 @@ type Config struct {
 	GetMountainRange func() chain.MountainRange
 	// IsAuthenticated reports whether the requests of peer may be answered. A stale observer admits peers with any key.
 	IsAuthenticated func(peer string) bool
+	// ScanIDSegments is optionally ledger.ScanSegments.
+	ScanIDSegments func(onChecked func(byteCount, totalBytes int64) (continues bool))
 	// History optionally gets the blocks that it lacks.
 	History *firmhistory.History
 	// RenamedDirectories are the validator's earlier data directories, by a name that no peer has. An archive copies
@@ -114,7 +116,7 @@ func New(config Config) *Service {
 		config: config, fetcher: newFetcher(config), server: newServer(config.Send),
 		damageFound: make(chan struct{}, 1), damaged: map[uint64]struct{}{},
 		logSampler: rate.Sometimes{First: 3, Interval: time.Minute}, salvagedRanges: map[blocklog.Gap]bool{},
-		descentFailedAt: map[uint64]time.Time{},
+		descentFailedAt: map[uint64]time.Time{}, history: historyFiller{chunkBytes: targetChunkBytes},
 	}
 }
 
@@ -125,6 +127,15 @@ func (s *Service) Run(ctx context.Context, blocks *blocklog.Store) {
 		s.server.answerUntilDone(ctx, func(q request) response { return s.buildResponse(blocks, q) })
 	})
 	goroutines.Go(func() { s.restoreUntilDone(ctx, blocks) })
+	goroutines.Go(func() {
+		for delay := firstScanDelay; s.config.ScanIDSegments != nil && timer.Sleep(ctx, delay); delay = scanInterval {
+			s.config.ScanIDSegments(func(byteCount, totalBytes int64) bool {
+				share := float64(byteCount) / float64(max(totalBytes, 1))
+				return timer.Sleep(ctx, min(time.Duration(byteCount)*time.Second/scanBytesPerSecond,
+					time.Duration(share*float64(maxScanDuration))))
+			})
+		}
+	})
 	for delay := firstScanDelay; timer.Sleep(ctx, delay); delay = scanInterval {
 		s.scanBlocks(ctx, blocks)
 	}

@@ -26,12 +26,14 @@ const (
 	firstSegmentPath = blocklog.Directory + "/00000000000000000001.log"
 )
 
-// fixture is a chain of one validator whose block at height h has the time h, and one Service under test.
+// fixture is a chain of one validator and one Service under test.
 type fixture struct {
 	t       *testing.T
 	genesis *chain.Genesis
-	chain   []*chain.CommittedBlock
-	source  *blocklog.Store
+	// getTimeMs returns the time of the block at a height.
+	getTimeMs func(height uint64) int64
+	chain     []*chain.CommittedBlock
+	source    *blocklog.Store
 	// peers holds the function by which each peer alters the honest response. It returns false to send none.
 	peers        map[string]func(*response) bool
 	requestCount atomic.Int64
@@ -61,7 +63,7 @@ func (f *fixture) buildBlock(height uint64, parentHash chain.Hash, id string) *c
 		Results: []chain.Result{{Outcome: chain.OutcomeCancelled}},
 	}
 	block.Header = &chain.Header{
-		ChainID: chainID, Height: height, TimeMs: int64(height), ParentHash: parentHash, EpochHash: epoch.GetHash(),
+		ChainID: chainID, Height: height, TimeMs: f.getTimeMs(height), ParentHash: parentHash, EpochHash: epoch.GetHash(),
 		DataHash: chain.ComputeDataHash(block.BatchIDs, nil), OperationCount: 1, ResultsRoot: block.GetTree().GetRoot(),
 	}
 	ballot := chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: block.Header.ComputeHash()}
@@ -92,10 +94,17 @@ func (f *fixture) openStore(fs disk.FS, firstHeight uint64, onReadError func(uin
 	return blocks
 }
 
-// runWithFixture runs test on a simulated clock. The log under test starts at firstHeight.
+// runWithFixture runs test on a simulated clock. The log under test starts at firstHeight, and the block at height h has
+// the time h.
 func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test func(f *fixture)) {
+	runWithBlockTimes(t, firstHeight, oldestTimeMs, func(height uint64) int64 { return int64(height) }, test)
+}
+
+func runWithBlockTimes(
+	t *testing.T, firstHeight uint64, oldestTimeMs int64, getTimeMs func(height uint64) int64, test func(f *fixture),
+) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, genesis: ledgertest.NewGenesis(1, 0), fs: disk.NewMemory()}
+		f := &fixture{t: t, genesis: ledgertest.NewGenesis(1, 0), getTimeMs: getTimeMs, fs: disk.NewMemory()}
 		for parentHash := f.genesis.ComputeChainID(); len(f.chain) < blockCount; {
 			f.chain = append(f.chain, f.buildBlock(uint64(len(f.chain)+1), parentHash, "original"))
 			parentHash = f.chain[len(f.chain)-1].Header.ComputeHash()
@@ -377,7 +386,7 @@ func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {
 		}
 		s.answerUntilDone(ctx, func(q request) response { return f.service.buildResponse(f.blocks, q) })
 		require.Equal(t, 9, responseCounts["honest"])
-		require.LessOrEqual(t, responseCounts["faulty"], 10*servedBytesPerSecond/(maxResponseBlocks*minScannedBytes))
+		require.LessOrEqual(t, responseCounts["faulty"], 10*minServedBytesPerSecond/(maxResponseBlocks*minScannedBytes))
 	})
 }
 

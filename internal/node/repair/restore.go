@@ -15,18 +15,24 @@ import (
 // maxExtentBytes is the amount of fetched blocks that is held in memory before it is written as one file.
 const maxExtentBytes = 16 << 20
 
-// restoreUntilDone alternates between repair, backfill and the history. It polls for work, which costs one read.
+// restoreUntilDone alternates between repair, the history and backfill. It polls for work, which costs one read.
 func (s *Service) restoreUntilDone(ctx context.Context, blocks *blocklog.Store) {
 	defer s.fetcher.closeRenamedDirectories()
 	defer s.history.flushBlocks()
-	for failureCount := 0; ctx.Err() == nil; {
+	for failureCount, isBackfilling := 0, false; ctx.Err() == nil; {
 		s.updateStatus(func(status *Status) { status.DamagedFiles = blocks.DamagedFiles.Load() })
 		repairedCount := s.repairDamage(ctx, blocks)
-		backfilledCount, isIncomplete := s.backfillBlocks(ctx, blocks)
 		for _, directory := range s.fetcher.renamed {
 			directory.importSegments(ctx, blocks)
 		}
-		if s.fillHistory(ctx, blocks, backfilledCount > 0)+repairedCount+backfilledCount > 0 {
+		filledCount, isUrgent := s.fillHistory(ctx, blocks, isBackfilling)
+		backfillCtx, cancel := ctx, func() {}
+		if isUrgent {
+			backfillCtx, cancel = context.WithTimeout(ctx, shortBackfillTurn)
+		}
+		backfilledCount, isIncomplete := s.backfillBlocks(backfillCtx, blocks)
+		cancel()
+		if isBackfilling = backfilledCount > 0; filledCount+repairedCount+backfilledCount > 0 {
 			failureCount = 0
 			continue
 		}

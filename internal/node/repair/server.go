@@ -5,15 +5,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/timer"
 )
 
 const (
-	// servedBytesPerSecond bounds the disk reads and the traffic that all peers together can cause.
-	servedBytesPerSecond = 8 << 20
-	maxQueuedRequests    = 1024
+	// The server sends blocks servingSpeedFactor times as fast as the chain committed them, so that a peer stays ahead
+	// of pruning. The two rates bound that, and with it the disk reads and the traffic that all peers together can cause.
+	servingSpeedFactor      = 2
+	minServedBytesPerSecond = 8 << 20
+	maxServedBytesPerSecond = 64 << 20
+	maxQueuedRequests       = 1024
 )
 
 type queuedRequest struct {
@@ -56,10 +60,19 @@ func (s *server) answerUntilDone(ctx context.Context, buildResponse func(request
 			answer := buildResponse(queued.request)
 			frame := codec.Encode(answer)
 			s.send(queued.peer, frame)
-			chargedBytes := max(len(frame), (len(answer.blocks)+1)*minScannedBytes)
-			timer.Sleep(ctx, time.Duration(chargedBytes)*time.Second/servedBytesPerSecond)
+			timer.Sleep(ctx, computeServingDelay(answer, len(frame)))
 		}
 	}
+}
+
+// computeServingDelay returns the pause after answer, whose frame has frameBytes.
+func computeServingDelay(answer response, frameBytes int) time.Duration {
+	chargedBytes := time.Duration(max(frameBytes, (len(answer.blocks)+1)*minScannedBytes))
+	delay := chargedBytes * time.Second / minServedBytesPerSecond
+	if answer.chainTime > 0 {
+		delay = min(delay, answer.chainTime/servingSpeedFactor)
+	}
+	return max(delay, chargedBytes*time.Second/maxServedBytesPerSecond)
 }
 
 func (s *Service) buildResponse(blocks *blocklog.Store, q request) response {
@@ -71,12 +84,19 @@ func (s *Service) buildResponse(blocks *blocklog.Store, q request) response {
 
 func readBlocks(blocks *blocklog.Store, q request) response {
 	answer := response{height: q.height}
-	for byteCount := 0; len(answer.blocks) < min(int(q.count), maxResponseBlocks); {
+	for byteCount, highestTimeMs := 0, int64(0); ; {
 		block, err := blocks.ReadStored(q.height - uint64(len(answer.blocks)))
-		if byteCount += block.CountBytes(); err != nil || byteCount > maxResponseBytes && len(answer.blocks) > 0 {
-			break
+		if err != nil {
+			return answer
+		}
+		timeMs := chain.ReadHeader(codec.NewReader(block.Block)).TimeMs
+		highestTimeMs = max(highestTimeMs, timeMs)
+		answer.chainTime = time.Duration(highestTimeMs-timeMs) * time.Millisecond
+		byteCount += block.CountBytes()
+		if count := len(answer.blocks); count == min(int(q.count), maxResponseBlocks) ||
+			count > 0 && byteCount > maxResponseBytes {
+			return answer
 		}
 		answer.blocks = append(answer.blocks, block)
 	}
-	return answer
 }
