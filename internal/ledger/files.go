@@ -178,11 +178,11 @@ func (f *stateFiles) readManifestFile(path string) (*StateManifest, error) {
 }
 
 // loadCheckpoint returns nil if there is no checkpoint.
-func (f *stateFiles) loadCheckpoint() (*contents, error) {
+func (f *stateFiles) loadCheckpoint(readBlock ReadBlockFunc) (*contents, error) {
 	if err := disk.RestoreReadableFiles(f.fs, partDirectory); err != nil {
 		return nil, err
 	}
-	if err := correctDamagedSegments(f.fs); err != nil {
+	if err := correctDamagedSegments(f.fs, readBlock); err != nil {
 		return nil, err
 	}
 	manifest, err := f.readManifestFile(checkpointPath)

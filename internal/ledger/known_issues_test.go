@@ -43,6 +43,16 @@ func TestKnownIssueExpiredHoldKeepsItsFundsUnderProtocolV5(t *testing.T) {
 	h.requireReason(chain.ReasonInsufficientFunds, firmB, payment)
 }
 
+// Expected: the work of a block does not depend on the number of other accounts' holds that await their release.
+func TestKnownIssuePaymentFromHeldFundsReadsEveryUnreleasedHold(t *testing.T) {
+	const holdCount = 100
+	h := newSmallHarnessAt(t, chain.ProtocolV6)
+	require.Equal(t, holdCount, h.openHolds(accountC, holdCount, 1000))
+	unreleased := unreleasedHolds{tree: h.state.records, startKey: chain.OpenHoldPrefix}
+	require.Zero(t, unreleased.sumAmounts(accountB, h.timeMs+1000))
+	require.EqualValues(t, holdCount, unreleased.amounts[accountA])
+}
+
 // Expected: the accept settles, as it does under protocol 6.
 func TestKnownIssuePayersOwnSuspensionStopsAnAcceptUnderProtocolV5(t *testing.T) {
 	h := newSmallHarnessAt(t, chain.ProtocolV5)

@@ -39,6 +39,8 @@ type Options struct {
 	Logger   *slog.Logger
 	// ReadGenesisAccounts, if set, replaces Genesis.Accounts. Open calls it only without a checkpoint.
 	ReadGenesisAccounts func() ([]chain.GenesisAccount, error)
+	// ReadBlock, if set, supplies the blocks from which damaged ID records are rebuilt.
+	ReadBlock ReadBlockFunc
 
 	// A checkpoint starts after the work of CheckpointOperations transfers (more in a ledger with many accounts)
 	// or CheckpointBlocks blocks. Validators with different StaggerSeed values write at different times.
@@ -133,7 +135,7 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 	if err := l.downloadRuns.initialize(fs, options); err != nil {
 		return nil, fmt.Errorf("open ledger: %w", err)
 	}
-	loaded, err := l.files.loadCheckpoint()
+	loaded, err := l.files.loadCheckpoint(options.ReadBlock)
 	if errors.Is(err, idindex.ErrDamaged) {
 		options.Logger.Error("ledger checkpoint is damaged; the state will be rebuilt from blocks or a snapshot",
 			"error", err)

@@ -6,12 +6,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// diskPageBytes is the unit in which a file becomes unreadable.
-const diskPageBytes = 4096
+const (
+	// diskPageBytes is the unit in which a file becomes unreadable.
+	diskPageBytes = 4096
+	// rebuildPeriod is the number of failed merges for each attempt to derive the records from blocks.
+	rebuildPeriod = 64
+)
 
 // SegmentRecovery restores a sealed ID segment from copies that may all be damaged. It is not safe for concurrent use.
 type SegmentRecovery struct {
@@ -20,6 +25,8 @@ type SegmentRecovery struct {
 	// peerRecords holds, at each offset, the latest record from a peer that passed its checksum. So correct peers
 	// overwrite what a faulty one has sent.
 	peerRecords []byte
+	// failureCount counts the copies that have not completed the segment.
+	failureCount int
 }
 
 // NewSegmentRecovery returns the recovery of part, which is one of ListDamagedParts.
@@ -52,23 +59,34 @@ func (r *SegmentRecovery) MergeCopy(peerCopy []byte) error {
 	}
 	// No correct peer overwrites a forged record that is damaged on all of them.
 	idindex.CorrectSingleBitErrors(localCopy)
-	return RepairPart(r.ledger, r.part, localCopy)
+	err = RepairPart(r.ledger, r.part, localCopy)
+	if r.failureCount++; errors.Is(err, ErrInvalidPart) && r.failureCount%rebuildPeriod == 1 {
+		if rebuilt := rebuildSegment(localCopy, r.part.Digest, r.ledger.options.ReadBlock); rebuilt != nil {
+			return RepairPart(r.ledger, r.part, rebuilt)
+		}
+	}
+	return err
 }
 
 // correctDamagedSegments restores each segment that a lookup has set aside, if its records have only single flipped
-// bits. The next checkpoint removes the damaged files.
-func correctDamagedSegments(fs disk.FS) error {
+// bits or follow from their blocks. The next checkpoint removes the damaged files.
+func correctDamagedSegments(fs disk.FS, readBlock ReadBlockFunc) error {
 	names, err := fs.ListDirectory(partDirectory)
 	for _, name := range names {
-		digest, isDamaged := strings.CutSuffix(name, idindex.DamagedSuffix)
-		if !isDamaged || slices.Contains(names, digest) {
+		intactName, isDamaged := strings.CutSuffix(name, idindex.DamagedSuffix)
+		var digest chain.Hash
+		if !isDamaged || slices.Contains(names, intactName) || digest.UnmarshalText([]byte(intactName)) != nil {
 			continue
 		}
 		records, readErr := disk.ReadFile(fs, partDirectory+"/"+name)
-		idindex.CorrectSingleBitErrors(records)
-		if readErr == nil && len(records)%idindex.RecordBytes == 0 &&
-			idindex.ComputeSegmentDigest(records).String() == digest {
-			err = errors.Join(err, disk.ReplaceFile(fs, partDirectory+"/"+digest, records))
+		if readErr != nil || len(records)%idindex.RecordBytes != 0 {
+			continue
+		}
+		if idindex.CorrectSingleBitErrors(records); idindex.ComputeSegmentDigest(records) != digest {
+			records = rebuildSegment(records, digest, readBlock)
+		}
+		if records != nil {
+			err = errors.Join(err, disk.ReplaceFile(fs, getPartPath(digest), records))
 		}
 	}
 	return err

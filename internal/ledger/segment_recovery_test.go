@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"bytes"
+	"io"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -60,6 +63,58 @@ func TestLookupOfADestroyedRecordKeepsTheSegmentAndABackupRestoresIt(t *testing.
 	require.NoError(t, disk.ReplaceFile(s.fs, path, s.intact))
 	require.EqualValues(t, 201, s.restart())
 	require.NoError(t, s.executeRetries())
+}
+
+func (h *harness) readCommittedBlock(height uint64) (*chain.CommittedBlock, error) {
+	if height == 0 || height > uint64(len(h.blocks)) {
+		return nil, io.EOF
+	}
+	block := h.blocks[height-1]
+	return &chain.CommittedBlock{
+		Block:   &chain.Block{Manifest: &chain.Manifest{Header: block.header}, Batches: block.input.Batches},
+		Results: block.results,
+	}, nil
+}
+
+func TestRestartRebuildsDestroyedRecordsFromTheirBlocks(t *testing.T) {
+	s := newSealedSegment(t)
+	s.options.ReadBlock = s.readCommittedBlock
+	path := getPartPath(s.part.Digest)
+	for _, span := range [][2]int{{0, 1}, {7, 8}, {0, diskPageBytes}, {diskPageBytes, len(s.intact)}} {
+		damaged := invertBits(s.intact, 0xff, 100)
+		for offset := span[0]; offset < span[1]; offset++ {
+			damaged[offset] ^= 0xff
+		}
+		require.NoError(t, disk.ReplaceFile(s.fs, path, damaged))
+		s.restart()
+		require.ErrorIs(t, s.executeRetries(), idindex.ErrDamaged)
+		require.EqualValues(t, 201, s.restart())
+		require.NoError(t, s.executeRetries())
+	}
+}
+
+// Expected: every record is rebuilt. That of a leg depends on the state before its block.
+func TestKnownIssueDestroyedRecordOfALegIsNotRebuilt(t *testing.T) {
+	h := newHarness(t, disk.NewMemory(), ledgertest.NewGenesis(testFirmCount, 8), Options{})
+	h.commitTransfers(1)
+	group, leg, _ := h.buildTrade("trade", 2)
+	h.requireReason(chain.ReasonNone, firmA, group)
+	h.commitTransfers(1)
+	segment := h.indexes[idLog].Freeze()[0]
+	legKey := idindex.ComputeKey(firmA, leg.ID)
+	legIndex := bytes.Index(segment.Records, legKey[:]) / idindex.RecordBytes
+	require.Positive(t, legIndex)
+	require.Equal(t, segment.Records, rebuildSegment(invertBits(segment.Records, 0xff, 1), segment.Digest, h.readCommittedBlock))
+	require.Nil(t, rebuildSegment(invertBits(segment.Records, 0xff, legIndex), segment.Digest, h.readCommittedBlock))
+}
+
+func TestScanFindsASegmentThatNoLookupHasRead(t *testing.T) {
+	s := newSealedSegment(t)
+	require.NoError(t, disk.ReplaceFile(s.fs, getPartPath(s.part.Digest), s.intact[:1000]))
+	s.restart()
+	require.Empty(t, ListDamagedParts(s.Ledger))
+	ScanSegments(s.Ledger, func(int64, int64) bool { return true })
+	require.Equal(t, []Part{s.part}, ListDamagedParts(s.Ledger))
 }
 
 func TestSegmentRecoveryMergesDamagedCopies(t *testing.T) {

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -67,7 +69,11 @@ func verifyServedPart(l *Ledger, digest chain.Hash) error {
 		_, err := l.files.readPartFile(part)
 		return err
 	}
-	path := getPartPath(digest)
+	return verifySealedSegment(l, part)
+}
+
+func verifySealedSegment(l *Ledger, part Part) error {
+	digest, path := part.Digest, getPartPath(part.Digest)
 	data, err := disk.ReadFile(l.files.fs, path)
 	if err == nil {
 		err = part.Verify(data)
@@ -82,7 +88,33 @@ func verifyServedPart(l *Ledger, digest chain.Hash) error {
 	return fmt.Errorf("%w %s, which is requested from the peers: %w", idindex.ErrDamaged, path, err)
 }
 
-// ListDamagedParts returns the checkpoint's sealed ID segments that ReadPart has found damaged, ordered by digest.
+// ScanSegments verifies each sealed ID segment of the checkpoint once, so that PartRepair replaces a damaged one before a
+// lookup meets it. Its order is random, so that restarts leave none unread. It ends when
+// onChecked returns false.
+func ScanSegments(l *Ledger, onChecked func(byteCount, totalBytes int64) (continues bool)) {
+	manifest := l.files.checkpoint.Load()
+	if manifest == nil {
+		return
+	}
+	parts := slices.DeleteFunc(slices.Clone(manifest.ListParts()), func(part Part) bool {
+		return part.kind != partSegment || !part.IsFinal
+	})
+	var totalBytes int64
+	for _, part := range parts {
+		totalBytes += int64(part.Size)
+	}
+	rand.Shuffle(len(parts), func(a, b int) { parts[a], parts[b] = parts[b], parts[a] })
+	for _, part := range parts {
+		if err := verifySealedSegment(l, part); errors.Is(err, idindex.ErrDamaged) { // Otherwise it may have expired.
+			l.options.Logger.Error("a stored ID segment is damaged", "error", err)
+		}
+		if !onChecked(int64(part.Size), totalBytes) {
+			return
+		}
+	}
+}
+
+// ListDamagedParts returns the checkpoint's sealed ID segments that are known to be damaged, ordered by digest.
 func ListDamagedParts(l *Ledger) (parts []Part) {
 	for digest := range l.files.damagedDigests.Range {
 		if part, found := l.files.checkpoint.Load().findPart(digest.(chain.Hash)); found {

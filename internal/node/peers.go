@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/node/inbox"
 	"github.com/wickerline/wickerline/internal/node/repair"
 	"github.com/wickerline/wickerline/internal/node/transport"
@@ -50,6 +51,9 @@ func (n *node) newRepairService() *repair.Service {
 		GetMountainRange: func() chain.MountainRange { return n.loop.replica.GetLedger().GetMountainRange() },
 		IsAuthenticated:  func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
 
+		ScanIDSegments: func(onChecked func(int64, int64) bool) {
+			ledger.ScanSegments(n.loop.replica.GetLedger(), onChecked)
+		},
 		History: n.history, RenamedDirectories: n.listRenamedDirectories(), HasDiskRoom: n.hasDiskRoom,
 	})
 }

@@ -32,7 +32,7 @@ func (x *Index) openRuns() error {
 		}
 	}
 	for ordinal := x.log.GetFirstLive(); ordinal < x.log.Active.First; ordinal = x.runs[len(x.runs)-1].end {
-		if r := x.loadLongestRun(candidates, ordinal); r != nil {
+		if r := x.loadLongestRun(candidates, ordinal, slices.Contains(names, damageMarkerName)); r != nil {
 			x.runs = append(x.runs, r)
 			continue
 		}
@@ -58,7 +58,7 @@ func (x *Index) openRuns() error {
 }
 
 // loadLongestRun returns an intact run that continues the cover at ordinal, or nil.
-func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
+func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64, verifiesPages bool) *run {
 	for _, candidate := range slices.Backward(candidates) {
 		first, end := candidate[0], candidate[1]
 		startsWithExpired := first < ordinal && len(x.runs) == 0
@@ -67,6 +67,11 @@ func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
 		}
 		r := newRun(x.config.RunDirectory, runFormat{}, first, end, x.log.Sealed[x.log.findSealed(end-1)].Digest)
 		err := r.load(x.config.FS)
+		if err == nil && verifiesPages {
+			if err = r.verifyPages(); err != nil {
+				err = errors.Join(err, r.file.Close())
+			}
+		}
 		if err == nil {
 			return r
 		}

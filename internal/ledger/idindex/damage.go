@@ -42,6 +42,10 @@ func openSegment(fs disk.FS, path string) (disk.File, error) {
 // DamagedSuffix ends the name of a segment that a lookup has found damaged. Its other records may be the last copy.
 const DamagedSuffix = ".damaged"
 
+// damageMarkerName is an empty file in the run directory. It makes the next start verify every page of the runs, since
+// each further damaged run would otherwise stop the validator again. That start removes it with all other unused files.
+const damageMarkerName = "damage-found"
+
 // removeIfDamaged frees the name of the file that err reports as damaged, so that the next start restores or rebuilds it.
 func removeIfDamaged(config Config, err error) error {
 	damage, isDamage := errors.AsType[*damageError](err)
@@ -50,6 +54,9 @@ func removeIfDamaged(config Config, err error) error {
 	}
 	var removeErr error
 	isRun := path.Dir(damage.path) == config.RunDirectory
+	if isRun {
+		_ = disk.ReplaceFile(config.FS, config.RunDirectory+"/"+damageMarkerName, nil) // A failure costs only restarts.
+	}
 	if isRun || disk.IsUnreadable(err) {
 		removeErr = disk.DiscardFile(config.FS, damage.path, err)
 	} else {

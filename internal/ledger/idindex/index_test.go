@@ -224,3 +224,26 @@ func TestRunThatFillsTheDiskLeavesNoTemporaryFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, names)
 }
+
+func TestOneRestartRebuildsEveryDamagedRun(t *testing.T) {
+	const blockCount, blockKeys = 24, 500
+	memory := disk.NewMemory()
+	x := newTestIndex(t, memory, blockKeys)
+	for height := range uint64(blockCount) {
+		x.commitKeys(generateKeys(height+1, blockKeys)...)
+		x.flushSegments()
+	}
+	require.Greater(t, len(x.runs), 2)
+	for _, r := range x.runs {
+		require.NoError(t, memory.FlipBit(r.path, 0))
+	}
+	_, err := x.FindAll(generateKeys(blockCount-1, blockKeys), 0)
+	require.ErrorIs(t, err, ErrDamaged)
+	x.reopen()
+	for height := range uint64(blockCount) {
+		x.requireHeight(generateKeys(height+1, blockKeys), height+1)
+	}
+	names, err := memory.ListDirectory("runs")
+	require.NoError(t, err)
+	require.NotContains(t, names, damageMarkerName)
+}

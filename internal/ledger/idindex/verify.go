@@ -6,12 +6,16 @@ import "errors"
 // may be running.
 func (x *Index) VerifyRuns() (err error) {
 	for _, r := range x.getRuns() {
-		buffer := make([]byte, r.pageBytes)
-		var runErr error
-		for page := 0; page < r.getPageCount() && runErr == nil; page++ {
-			runErr = r.readPages(page, buffer)
-		}
-		err = errors.Join(err, runErr)
+		err = errors.Join(err, r.verifyPages())
+	}
+	return err
+}
+
+func (r *run) verifyPages() (err error) {
+	pagesPerRead := bufferBytes / r.pageBytes
+	buffer := make([]byte, pagesPerRead*r.pageBytes)
+	for page := 0; page < r.getPageCount() && err == nil; page += pagesPerRead {
+		err = r.readPages(page, buffer[:min(pagesPerRead, r.getPageCount()-page)*r.pageBytes])
 	}
 	return err
 }

@@ -103,12 +103,9 @@ func TestIDSegmentThatIsDamagedOnEveryValidatorIsRepaired(t *testing.T) {
 	require.NoError(t, errors.Join(damageIDSegmentOnAll(t, 0, 0, 0, 1)...))
 }
 
-// No copy of the record is left. See journal/decisions/protocol-5/destroyed-id-record.md.
-func TestIDRecordThatIsDestroyedOnEveryValidatorFailsExportsAndLeavesTheChainRunning(t *testing.T) {
+func TestIDRecordThatIsDestroyedOnEveryValidatorIsRebuiltFromItsBlock(t *testing.T) {
 	t.Parallel()
-	for _, err := range damageIDSegmentOnAll(t, 0, 0, 0, 0) {
-		require.ErrorIs(t, err, idindex.ErrDamaged)
-	}
+	require.NoError(t, errors.Join(damageIDSegmentOnAll(t, 0, 0, 0, 0)...))
 }
 
 func TestValidatorWithoutPeersCorrectsAFlippedBitInAnIDSegment(t *testing.T) {

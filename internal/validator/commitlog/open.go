@@ -89,13 +89,20 @@ func OpenStorage(env *component.Environment, fs disk.FS, genesis *chain.Genesis,
 }
 
 func (s *Storage) openFiles() error {
-	state, err := ledger.Open(s.fs, s.genesis, s.env.ChainID, s.options.Ledger)
-	if err != nil {
-		return fmt.Errorf("open ledger: %w", err)
-	}
 	blockLog, err := blocklog.Open(s.fs, s.env.ChainID, s.options.Store)
 	if err != nil {
-		return errors.Join(fmt.Errorf("open block log: %w", err), state.Close())
+		return fmt.Errorf("open block log: %w", err)
+	}
+	s.options.Ledger.ReadBlock = func(height uint64) (*chain.CommittedBlock, error) {
+		stored, err := blockLog.ReadStored(height) // The cache is for recent blocks.
+		if err != nil {
+			return nil, err
+		}
+		return stored.Decode()
+	}
+	state, err := ledger.Open(s.fs, s.genesis, s.env.ChainID, s.options.Ledger)
+	if err != nil {
+		return errors.Join(fmt.Errorf("open ledger: %w", err), blockLog.Close())
 	}
 	if blockLog.WasDamaged() {
 		s.env.Emit(event.BlockLogDamaged{})
