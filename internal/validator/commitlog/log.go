@@ -22,8 +22,11 @@ import (
 const (
 	// recentHeaderCount covers the headers that the schedules of all heights in flight depend on.
 	recentHeaderCount = 16
-	// maxUnappliedBlocks bounds the downloaded blocks that wait for the disk.
-	maxUnappliedBlocks = 16
+	// maxUnappliedBlocks bounds the downloaded blocks that wait for the disk, and so the blocks per sync. A chain commits
+	// small blocks faster, so maxSmallUnappliedBlocks applies while their batches have less than smallUnappliedBytes.
+	maxUnappliedBlocks      = 16
+	maxSmallUnappliedBlocks = 48
+	smallUnappliedBytes     = 4 << 20
 	// maxBacklogBlocks bounds all blocks that wait for the disk, and so the memory that a hung sync costs.
 	maxBacklogBlocks = 64
 	// previousEpochHeights is how long the previous epoch's validators remain peers.
@@ -62,10 +65,11 @@ type Decision struct {
 }
 
 type unappliedBlock struct {
-	reference BlockReference
-	block     *chain.CommittedBlock
-	sequence  blocklog.Sequence
-	decidedAt time.Duration
+	reference  BlockReference
+	block      *chain.CommittedBlock
+	sequence   blocklog.Sequence
+	decidedAt  time.Duration
+	batchBytes int
 }
 
 // Log is the decided chain.
@@ -141,7 +145,13 @@ func (l *Log) IsIdle() bool { return !l.sync.IsRunning && !l.isExecuting }
 
 // HasCapacity reports whether catch-up may append another block.
 func (l *Log) HasCapacity() bool {
-	return l.isVersionSupported() && !l.isExecuting && len(l.unapplied) < maxUnappliedBlocks
+	byteCount := 0
+	for _, block := range l.unapplied {
+		byteCount += block.batchBytes
+	}
+	count := len(l.unapplied)
+	return l.isVersionSupported() && !l.isExecuting &&
+		(count < maxUnappliedBlocks || count < maxSmallUnappliedBlocks && byteCount < smallUnappliedBytes)
 }
 
 // IsBacklogFull reports whether so many decided blocks wait for the disk that no further one may be executed.
@@ -175,7 +185,7 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) error {
 	}
 	sequence := l.Store.AppendCommit(block, l.recordEpoch(execution.NextEpoch))
 	l.sync.RequestSync(sequence)
-	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, sequence, now})
+	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, sequence, now, decision.BatchBytes})
 	l.headers = recent.Append(l.headers, block.Header, recentHeaderCount)
 	l.storedBlocks = slices.DeleteFunc(l.storedBlocks, func(stored *chain.Block) bool {
 		return stored.Header.Height <= decision.Height

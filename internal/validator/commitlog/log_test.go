@@ -114,7 +114,7 @@ func TestTipCommitIsReadableBeforeAndAfterItIsApplied(t *testing.T) {
 
 func TestCatchUpStopsWhileTooManyBlocksWaitForTheDisk(t *testing.T) {
 	f := newFixture(t)
-	for _, block := range f.BuildChain(make([]*chain.Batch, maxUnappliedBlocks)...) {
+	for _, block := range f.BuildChain(make([]*chain.Batch, maxSmallUnappliedBlocks)...) {
 		require.True(t, f.log.HasCapacity())
 		f.decideBlocks(block)
 	}
@@ -212,4 +212,15 @@ func TestUnreadableTentativeBlocksDoNotExplainMissingCommits(t *testing.T) {
 		require.NotEmpty(t, f.log.FindLoss(1))
 		require.Equal(t, mayHoldCommits, f.log.Store.Retained.ExplainsLoss)
 	}
+}
+
+func TestFewerLargeBlocksWaitForTheDisk(t *testing.T) {
+	f := newFixture(t)
+	for _, block := range f.BuildChain(make([]*chain.Batch, maxUnappliedBlocks)...) {
+		require.True(t, f.log.HasCapacity())
+		decision := f.buildDecision(block, f.View.Epoch)
+		decision.Execution, decision.BatchBytes = f.executeBlock(block), smallUnappliedBytes
+		require.NoError(t, f.log.AppendDecision(f.View.Now, decision))
+	}
+	require.False(t, f.log.HasCapacity())
 }
