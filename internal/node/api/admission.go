@@ -195,7 +195,8 @@ func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal)
 		// A web page could otherwise reach the plaintext API through a name that resolves to loopback.
 		err = fmt.Errorf("plaintext request has Host %.64q; expected localhost or a loopback address", request.Host)
 	}
-	c.quota = s.getQuota(cmp.Or(c.signer, localQuotaName), c.key)
+	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	c.quota = s.getQuota(cmp.Or(c.signer, localQuotaName), newKeyHolder(c.key, request.RemoteAddr, localAddress))
 	if err != nil {
 		return c, newRefusal(codeNotAuthorized, "%v", err)
 	}

@@ -89,15 +89,42 @@ func TestOneKeyCannotExhaustTheLimitsOfItsFirmsOtherKeys(t *testing.T) {
 	}
 }
 
-// Expected: the firm can connect to revoke its only payment key, whatever another holder of that key does.
+func TestRemoteHolderOfTheOnlyPaymentKeyCannotLockOutTheValidatorsMachine(t *testing.T) {
+	t.Parallel()
+	for name, limits := range map[string]api.Limits{"connections": {Connections: 8}, "requests": {RequestsPerSecond: 1}} {
+		t.Run(name, func(t *testing.T) {
+			apitest.RunInVirtualTime(t, func(t *testing.T) {
+				network := startTLSNetwork(t, limits)
+				var err error
+				for attemptCount := 0; err == nil && attemptCount < 100; attemptCount++ {
+					err = readStatus(t, newRemoteService(t, network, "firm-001"))
+				}
+				require.Error(t, err)
+				request := &apiv1.SubmitRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded, NoWait: true}
+				_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+// newRemoteService is newFirmService for a client on another machine than the validator's.
+func newRemoteService(t *testing.T, network *apitest.Network, firm string) apiv1.SettlementServiceClient {
+	certificate, err := credential.BuildCertificate(firm, ledgertest.GetPaymentKey(firm))
+	require.NoError(t, err)
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true}
+	httpClient := apitest.NewHTTPClient(t, &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: config})
+	address := strings.Replace(network.Validators[0].GetAddress(), "127.0.0.1", apitest.RemoteClientHost, 1)
+	return apiv1.NewSettlementServiceClient(httpClient, "https://"+address)
+}
+
+// Expected: the firm can connect from any machine, whatever another holder of its only payment key does.
 func TestKnownIssueHolderOfTheOnlyPaymentKeyCanTakeEveryConnection(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		const connectionLimit = 8
 		network := startTLSNetwork(t, api.Limits{Connections: connectionLimit})
-		readAs := func(firm string) error {
-			return readStatus(t, newService(t, network.Validators[0], firm, ledgertest.GetPaymentKey(firm)))
-		}
+		readAs := func(firm string) error { return readStatus(t, newRemoteService(t, network, firm)) }
 		for range connectionLimit {
 			require.NoError(t, readAs("firm-001"))
 		}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,10 +67,21 @@ type signerQuota struct {
 	// The counts are the sums over all keys.
 	connectionCount, requestCount, subscriptionCount, waitingBatchCount atomic.Int64
 	// keys is guarded by Server.quotaMutex.
-	keys map[chain.PublicKey]*quota
+	keys map[keyHolder]*quota
 }
 
-// quota is one key's use of its signer's Limits. A key may exceed those within its reserve, so that no key can
+// keyHolder is the users of one key that share a reserve. Those on the validator's own machine have a separate one, so
+// that the firm can revoke its only key while a thief uses it.
+type keyHolder struct {
+	key     chain.PublicKey
+	isLocal bool
+}
+
+func newKeyHolder(key chain.PublicKey, remoteAddress string, localAddress net.Addr) keyHolder {
+	return keyHolder{key, localAddress != nil && getHost(remoteAddress) == getHost(localAddress.String())}
+}
+
+// quota is one keyHolder's use of its signer's Limits. A key may exceed those within its reserve, so that no key can
 // exclude another.
 type quota struct {
 	*signerQuota
@@ -86,7 +98,7 @@ func computeReserve(limit uint32) uint32 {
 }
 
 // getQuota is called with authenticated names and keys only, which bounds s.quotas.
-func (s *Server) getQuota(name string, key chain.PublicKey) *quota {
+func (s *Server) getQuota(name string, holder keyHolder) *quota {
 	s.quotaMutex.Lock()
 	defer s.quotaMutex.Unlock()
 	signer := s.quotas[name]
@@ -94,13 +106,13 @@ func (s *Server) getQuota(name string, key chain.PublicKey) *quota {
 		signer = newSignerQuota(name, s.config.Limits)
 		s.quotas[name] = signer
 	}
-	if signer.keys[key] == nil {
-		maps.DeleteFunc(signer.keys, func(other chain.PublicKey, _ *quota) bool {
-			return !s.backend.Ledger.CheckReader(name, other)
+	if signer.keys[holder] == nil {
+		maps.DeleteFunc(signer.keys, func(other keyHolder, _ *quota) bool {
+			return !s.backend.Ledger.CheckReader(name, other.key)
 		})
-		signer.keys[key] = newKeyQuota(signer, s.config.Limits)
+		signer.keys[holder] = newKeyQuota(signer, s.config.Limits)
 	}
-	return signer.keys[key]
+	return signer.keys[holder]
 }
 
 func newSignerQuota(name string, limits Limits) *signerQuota {
@@ -114,7 +126,7 @@ func newSignerQuota(name string, limits Limits) *signerQuota {
 		forwardSlots:     semaphore.NewWeighted(maxSignerForwardedReads),
 		servedSlots:      semaphore.NewWeighted(maxForwardedReads),
 		searchSlots:      semaphore.NewWeighted(maxSearchCount),
-		keys:             map[chain.PublicKey]*quota{},
+		keys:             map[keyHolder]*quota{},
 	}
 }
 

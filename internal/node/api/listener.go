@@ -135,12 +135,13 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 		connection = tlsConnection
 	}
 	l.handshakes.TrustAddress(signer, counted.RemoteAddr())
-	slots := l.server.getQuota(signer, key).connections
+	holder := newKeyHolder(key, counted.RemoteAddr().String(), counted.LocalAddr())
+	slots := l.server.getQuota(signer, holder).connections
 	if !slots.tryAcquire() {
 		return fmt.Errorf("the limit of %d connections for %s is reached", slots.limit, signer)
 	}
 	closed := make(chan struct{})
-	poolSlot := l.connections.AddWithKey(counted.Conn, connlimit.Group{Owner: signer}, string(key[:]))
+	poolSlot := l.connections.AddWithKey(counted.Conn, connlimit.Group{Owner: signer}, fmt.Sprint(holder))
 	counted.release = sync.OnceFunc(func() {
 		poolSlot.Release()
 		slots.release()

@@ -163,7 +163,7 @@ func (p *readProcedure) decodeResponse(body []byte) (proto.Message, error) {
 func (f *ReadForwarder) HandleReadRequest(peer string, call wire.ReadCall) {
 	s := f.server
 	name := "validator " + peer
-	c := &caller{signer: name, quota: s.getQuota(name, chain.PublicKey{})}
+	c := &caller{signer: name, quota: s.getQuota(name, keyHolder{})}
 	if s.chargeRequest(c.quota) != nil || !c.quota.servedSlots.TryAcquire(1) {
 		return
 	}

@@ -74,7 +74,7 @@ func (s *Server) submitBatches(ctx context.Context, b *inbox, submissions []*sub
 		}
 		q := c.quota // Any key of the signer can read and resend a batch, so the key that signed it is not charged.
 		if c.signer == "" {
-			q = s.getQuota(sub.batch.Signer, sub.batch.Key)
+			q = s.getQuota(sub.batch.Signer, keyHolder{sub.batch.Key, true})
 		}
 		if sub.refusal = s.chargeBatch(q, sub.batch); sub.refusal == nil &&
 			s.feed.addWaiter(b, sub.batch, q.waitingBatches) {

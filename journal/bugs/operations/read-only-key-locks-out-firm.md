@@ -33,14 +33,18 @@ at the limit, each other key has only its reserve.
 `TestOneKeyCannotExhaustTheLimitsOfItsFirmsOtherKeys` and `TestOneKeyCannotExhaustTheCallMemoryOfItsFirmsOtherKeys` in `internal/node/api`,
 `TestFullPoolEvictsFromTheLargestKeyOfAGroup` in `internal/node/connlimit`, and `TestFullBacklogTakesOneBatchOfAnotherKey` in `internal/validator/mempool`.
 
-## Open: the firm's only payment key
+## The firm's only payment key
 
 A later independent test, by a model, found `only-payment-key-locks-out-firm`. The thief of a firm's only payment key opened 256 connections to each validator, and the
 firm could not submit the revocation.
 
-No limit can fix that, since the firm and the thief present the same credential, and a connection is admitted before it shows a change. Evicting the oldest connection was
-considered and not built: the thief would reconnect and evict the firm's, or take the concurrent requests, and ordinary streams would be closed at the limit. A fix needs a further
-kind of credential, such as the consensus key.
+No limit by key can fix that, since the firm and the thief present the same credential, and a connection is admitted before it shows a change. Evicting the oldest connection was
+considered and not built: the thief would reconnect and evict the firm's, or take the concurrent requests, and ordinary streams would be closed at the limit. Admission by the
+consensus key was not built either, since that key may be in a remote signer or a token.
+
+The firm does have its validator's machine, and the thief does not. A key's users on that machine, whose source address equals the destination, now have a reserve of their
+own in each of the API's limits. `TestRemoteHolderOfTheOnlyPaymentKeyCannotLockOutTheValidatorsMachine` shows that. It does not help a participant, or behind a proxy on that
+machine. A thief that also fills the firm's queue of accepted batches can still delay the revocation there, since that queue counts by key.
 
 Any member can submit the signed change. That settled on real validators while the thief held every connection, and the runbook now has the step.
-`TestKnownIssueHolderOfTheOnlyPaymentKeyCanTakeEveryConnection` shows the fault.
+`TestKnownIssueHolderOfTheOnlyPaymentKeyCanTakeEveryConnection` shows what remains.

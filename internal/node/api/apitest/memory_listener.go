@@ -9,6 +9,9 @@ import (
 	"syscall"
 )
 
+// RemoteClientHost replaces the host of a memory listener's address for a client that stands for another machine.
+const RemoteClientHost = "127.0.0.2"
+
 var (
 	// memoryListeners maps the port of each open memoryListener, as a string, to it.
 	memoryListeners sync.Map
@@ -60,13 +63,17 @@ func (l *memoryListener) Addr() net.Addr { return l.address }
 
 // dialMemoryListener connects to the listener with the port of address, whatever the host.
 func dialMemoryListener(ctx context.Context, address string) (net.Conn, error) {
-	_, port, err := net.SplitHostPort(address)
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
 	if found, isOpen := memoryListeners.Load(port); isOpen {
 		l := found.(*memoryListener)
-		clientEnd, serverEnd := newConnectionPair(buildLoopbackAddress(allocatedPortCount.dialers.Add(1)), l.address)
+		source := buildLoopbackAddress(allocatedPortCount.dialers.Add(1))
+		if host == RemoteClientHost {
+			source.IP = net.ParseIP(host)
+		}
+		clientEnd, serverEnd := newConnectionPair(source, l.address)
 		select {
 		case l.connections <- serverEnd:
 			return clientEnd, nil
