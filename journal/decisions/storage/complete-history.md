@@ -28,7 +28,9 @@ a segment omits, and whole blocks need no trust in the sponsor.
 
 ## Costs and limits
 
-- A segment of protocol 6 needs `blocks/mountain-range`. If every node loses the same hashes, its operations have no proof.
+- A segment of protocol 6 needs `blocks/mountain-range`. If every node loses the same hashes, its operations have no proof. A segment
+  keeps only 8 bytes of each block's hash, so nothing can recompute them once the blocks are pruned. Whole hashes would quadruple the cost of
+  a block without an operation, for every member, to survive the loss of one file on all nodes and backups.
 - Signatures are kept until protocol 6 is active, since release 0.4.0 could not serve such a segment after a rollback.
 - A rebuilt index stores an ancestry proof for each block, which is about 1.3 KB more than a certificate on a short chain.
 - A leading gap is reported forever, as on a chain that pruned before 0.4.0. `storage.history_from_height` accepts it.

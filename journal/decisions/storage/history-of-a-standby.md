@@ -28,5 +28,6 @@ grow by about 1,000 names a day for a busy firm. The same exchange replaces a da
 - The standby lags by up to 2 hours and 15 minutes, which the peers supply after a takeover. Only its log shows a failure, since it has no admin port.
 - A standby has no ledger, so it cannot check a segment's branch. `fork apply` therefore moves its segments above the common height to `data.orphaned-TIME`.
   Otherwise it would never copy those heights again. For the same reason it keeps only 5% of its disk free, and not the room of `disk_budget`.
-- A deleted day returns from the other machine, unless `storage.history_from_height` gives it up.
+- A deleted day returns from the other machine, unless `storage.history_from_height` gives it up. So does a participant's directory, unless
+  `participant_history_from_height` does or both machines are stopped for the deletion. A deletion cannot be told from the loss that the exchange must repair.
 - An intruder on either machine can fill the other's history up to those bounds. Clients verify every segment.
