@@ -62,9 +62,7 @@ func (q handshakeQueue) waitForTurn(ctx context.Context, slot *Slot) error {
 // authenticated before are trusted: they have a queue of their own and a larger part of the pool.
 type Gate struct {
 	*Pool
-	trustedQueue, untrustedQueue, ticketQueue handshakeQueue
-	// HasTicket optionally reports whether the first bytes of a connection show that a member has opened it.
-	HasTicket func(firstBytes []byte) bool
+	trustedQueue, untrustedQueue handshakeQueue
 
 	mutex           sync.Mutex
 	sourcesByMember map[string][]string // Oldest first.
@@ -76,7 +74,6 @@ func NewGate(capacity int) *Gate {
 	return &Gate{
 		Pool: NewPool(capacity), sourcesByMember: map[string][]string{}, memberCounts: map[string]int{},
 		trustedQueue:   newHandshakeQueue(trustedHandshakesPerSecond),
-		ticketQueue:    newHandshakeQueue(trustedHandshakesPerSecond),
 		untrustedQueue: newHandshakeQueue(untrustedHandshakesPerSecond),
 	}
 }
@@ -136,12 +133,7 @@ func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(
 		goroutines.Go(func() {
 			defer slot.Release()
 			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
-			firstBytes, err := waitForData(accepted)
-			if err == nil && g.HasTicket != nil && g.HasTicket(firstBytes) {
-				slot.Release()
-				slot, queue = g.Add(accepted, Group{Owner: source + " with a ticket", IsTrusted: true}), g.ticketQueue
-				defer slot.Release()
-			}
+			err := waitForData(accepted)
 			if err == nil {
 				slot.SetActive(true)
 				err = queue.waitForTurn(ctx, slot)
@@ -156,24 +148,24 @@ func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(
 }
 
 // waitForData returns nil once connection has a byte to read, and leaves that byte unread. Only a socket can show that.
-func waitForData(connection net.Conn) (firstBytes []byte, err error) {
+func waitForData(connection net.Conn) error {
 	tcp, isSocket := connection.(*net.TCPConn)
 	if !isSocket {
-		return nil, nil
+		return nil
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	_ = tcp.SetReadDeadline(time.Now().Add(firstByteTimeout))
-	byteCount, buffer := 0, make([]byte, 2048)
+	byteCount := 0
 	err = raw.Read(func(descriptor uintptr) (isDone bool) {
 		var peekErr error
-		byteCount, _, peekErr = syscall.Recvfrom(int(descriptor), buffer, syscall.MSG_PEEK)
+		byteCount, _, peekErr = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 		return !errors.Is(peekErr, syscall.EAGAIN)
 	})
 	if err == nil && byteCount <= 0 {
 		err = io.EOF
 	}
-	return buffer[:max(byteCount, 0)], errors.Join(err, tcp.SetReadDeadline(time.Time{}))
+	return errors.Join(err, tcp.SetReadDeadline(time.Time{}))
 }

@@ -25,6 +25,18 @@ Before its handshake a member cannot be told from others at the same address. An
 and peers repeat it. Established connections are not affected.
 `TestKnownIssueFloodFromAMembersAddressEvictsItsWaitingHandshake` shows the eviction.
 
+## A ticket before the handshake
+
+Commit PROTOTYPE built the gate's part: it reads a connection's first bytes, and gives one with a ticket its own group and queue. On loopback such a connection passed
+twice the pool's capacity of waiting ones. It was removed, because no ticket is both cheap to check and available to every client:
+
+| Ticket in the ClientHello | Result |
+|---|---|
+| A signature by the member's key | A check takes 60 µs, against about 200 µs for the handshake. Forged tickets would saturate the same processor time at about 3,300 a second, below the flood above |
+| A MAC that the validator has issued | A check takes 1 µs. But only a client that has connected before has one, which excludes each command, and both SDKs would have to store it |
+| A MAC under a key agreed from both parties' long-term keys | Tokens and remote signers only sign |
+| A value derived from the genesis | It is sent in the clear, and every holder of the genesis can compute it |
+
 ## Test
 
 `TestWaitingHandshakesDoNotEvictAStartedOneFromTheSameAddress` in `internal/node/connlimit`.
