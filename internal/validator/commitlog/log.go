@@ -23,10 +23,9 @@ const (
 	// recentHeaderCount covers the headers that the schedules of all heights in flight depend on.
 	recentHeaderCount = 16
 	// maxUnappliedBlocks bounds the downloaded blocks that wait for the disk, and so the blocks per sync. A chain commits
-	// small blocks faster, so maxSmallUnappliedBlocks applies while their batches have less than smallUnappliedBytes.
-	maxUnappliedBlocks      = 16
-	maxSmallUnappliedBlocks = 48
-	smallUnappliedBytes     = 4 << 20
+	// small blocks faster, so only maxBacklogBlocks applies while their batches have less than smallUnappliedBytes.
+	maxUnappliedBlocks  = 16
+	smallUnappliedBytes = 4 << 20
 	// maxBacklogBlocks bounds all blocks that wait for the disk, and so the memory that a hung sync costs.
 	maxBacklogBlocks = 64
 	// previousEpochHeights is how long the previous epoch's validators remain peers.
@@ -149,9 +148,8 @@ func (l *Log) HasCapacity() bool {
 	for _, block := range l.unapplied {
 		byteCount += block.batchBytes
 	}
-	count := len(l.unapplied)
-	return l.isVersionSupported() && !l.isExecuting &&
-		(count < maxUnappliedBlocks || count < maxSmallUnappliedBlocks && byteCount < smallUnappliedBytes)
+	return l.isVersionSupported() && !l.isExecuting && !l.IsBacklogFull() &&
+		(len(l.unapplied) < maxUnappliedBlocks || byteCount < smallUnappliedBytes)
 }
 
 // IsBacklogFull reports whether so many decided blocks wait for the disk that no further one may be executed.

@@ -114,7 +114,7 @@ func TestTipCommitIsReadableBeforeAndAfterItIsApplied(t *testing.T) {
 
 func TestCatchUpStopsWhileTooManyBlocksWaitForTheDisk(t *testing.T) {
 	f := newFixture(t)
-	for _, block := range f.BuildChain(make([]*chain.Batch, maxSmallUnappliedBlocks)...) {
+	for _, block := range f.BuildChain(make([]*chain.Batch, maxBacklogBlocks)...) {
 		require.True(t, f.log.HasCapacity())
 		f.decideBlocks(block)
 	}
