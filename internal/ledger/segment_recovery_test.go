@@ -113,7 +113,7 @@ func TestScanFindsASegmentThatNoLookupHasRead(t *testing.T) {
 	require.NoError(t, disk.ReplaceFile(s.fs, getPartPath(s.part.Digest), s.intact[:1000]))
 	s.restart()
 	require.Empty(t, ListDamagedParts(s.Ledger))
-	ScanSegments(s.Ledger, func(int64, int64) bool { return true })
+	ScanSegments(s.Ledger, 7, func(int64, int64) bool { return true })
 	require.Equal(t, []Part{s.part}, ListDamagedParts(s.Ledger))
 }
 

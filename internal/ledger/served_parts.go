@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -89,9 +88,8 @@ func verifySealedSegment(l *Ledger, part Part) error {
 }
 
 // ScanSegments verifies each sealed ID segment of the checkpoint once, so that PartRepair replaces a damaged one before a
-// lookup meets it. Its order is random, so that restarts leave none unread. It ends when
-// onChecked returns false.
-func ScanSegments(l *Ledger, onChecked func(byteCount, totalBytes int64) (continues bool)) {
+// lookup meets it. It starts at startIndex, modulo their number, and ends when onChecked returns false.
+func ScanSegments(l *Ledger, startIndex uint32, onChecked func(byteCount, totalBytes int64) (continues bool)) {
 	manifest := l.files.checkpoint.Load()
 	if manifest == nil {
 		return
@@ -103,8 +101,8 @@ func ScanSegments(l *Ledger, onChecked func(byteCount, totalBytes int64) (contin
 	for _, part := range parts {
 		totalBytes += int64(part.Size)
 	}
-	rand.Shuffle(len(parts), func(a, b int) { parts[a], parts[b] = parts[b], parts[a] })
-	for _, part := range parts {
+	for offset := range parts {
+		part := parts[(int(startIndex)+offset)%len(parts)]
 		if err := verifySealedSegment(l, part); errors.Is(err, idindex.ErrDamaged) { // Otherwise it may have expired.
 			l.options.Logger.Error("a stored ID segment is damaged", "error", err)
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -52,7 +53,8 @@ func (n *node) newRepairService() *repair.Service {
 		IsAuthenticated:  func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
 
 		ScanIDSegments: func(onChecked func(int64, int64) bool) {
-			ledger.ScanSegments(n.loop.replica.GetLedger(), onChecked)
+			// With a random start, frequent restarts leave no segment unread.
+			ledger.ScanSegments(n.loop.replica.GetLedger(), rand.Uint32(), onChecked)
 		},
 		History: n.history, RenamedDirectories: n.listRenamedDirectories(), HasDiskRoom: n.hasDiskRoom,
 	})
