@@ -25,6 +25,8 @@ offered recent blocks, and the filler concluded that the backfill had time. Even
 
 The same script then left no gap. The filler had 1,050 blocks within 28 s, in which the chain made 500 (one run).
 
+With 12.2 MB/s, a retention of 50 s and one validator stopped for 45 s, the old code also kept gaps, and the new one had none after 20 s (one run each).
+
 Letting a returning validator pin its peers' blocks was rejected without a build: a faulty member could fill their disks.
 
 ## Costs and limits
