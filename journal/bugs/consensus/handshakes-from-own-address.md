@@ -27,7 +27,7 @@ and peers repeat it. Established connections are not affected.
 
 ## A ticket before the handshake
 
-Commit PROTOTYPE built the gate's part: it reads a connection's first bytes, and gives one with a ticket its own group and queue. On loopback such a connection passed
+Commit ff8e865c built the gate's part: it reads a connection's first bytes, and gives one with a ticket its own group and queue. On loopback such a connection passed
 twice the pool's capacity of waiting ones. It was removed, because no ticket is both cheap to check and available to every client:
 
 | Ticket in the ClientHello | Result |
