@@ -12,8 +12,8 @@ import (
 // formatOriginalReference returns a text that equals no ISO 20022 reference.
 func formatOriginalReference(payer, id string) string { return payer + "\x00" + id }
 
-// addReturn lists a sent or received return under its own ID and the references of its original. A late return is a
-// transfer or a hold with an RtrId. addReturn ignores any other entry.
+// addReturn lists a sent or received return under its ID, its RtrId and the references of its original. A late return
+// is a transfer or a hold with an RtrId. addReturn ignores any other entry.
 func (c *changes) addReturn(entry *client.Entry) {
 	if entry.Kind != chain.KindReturn && (!isPaymentKind(entry.Kind) || entry.Details.FindElement("RtrId") == nil) {
 		return
@@ -21,7 +21,7 @@ func (c *changes) addReturn(entry *client.Entry) {
 	if entry.HasUnreadableDetails {
 		c.markUnreadable()
 	}
-	references := identity.ListIdentifiers(entry.ID, entry.Details, "OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId")
+	references := identity.ListIdentifiers(entry.ID, entry.Details, "RtrId", "OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId")
 	if entry.Kind == chain.KindReturn {
 		references = append(references, formatOriginalReference(entry.OriginalSigner, entry.OriginalID))
 		references = append(references, identity.ListIdentifiers(entry.OriginalID, entry.OriginalDetails,

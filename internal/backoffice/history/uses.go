@@ -82,6 +82,19 @@ func (u *Use) MayBeBinding() bool {
 	return u.Result.IsRepeat() && !u.IsLegOfCancelledGroup() || u.Kind == chain.KindCancel
 }
 
+// IsNamedByEndToEndID reports whether the EndToEndId with lookupKey, under which the index lists the use, stands alone.
+func (u *Use) IsNamedByEndToEndID(scheme identity.Scheme, lookupKey string) bool {
+	if references := identity.ReadReferences(u.ID, u.Details); references.EndToEndID != "" {
+		return references.HasFormKey() && references.TransactionID == ""
+	}
+	// Without references, the ID shows it. But any unbound identifier can be the ID of a binding, and the cancel of a
+	// payment whose TxId may repeat has that ID too. The key of the text finds the cancel of one that stands alone.
+	mayHaveOtherReference := u.Kind == chain.KindCancel &&
+		(u.Result.IsRepeat() || scheme.Declaration.Rules&chain.TxIDMayRepeat != 0)
+	return !mayHaveOtherReference && chain.IsDerivedKey(u.ID) &&
+		slices.Contains(scheme.RecoverLookupKeys(u.ID, chain.IdempotencyKeys{}), lookupKey)
+}
+
 func (u *Use) hasUnreadableReferences() bool {
 	return u.HasUnreadableDetails && u.Details == nil && u.Kind != chain.KindReturn
 }
@@ -350,33 +363,45 @@ func (x *Lookups) FindUses(lookupKey string) ([]*Use, error) {
 // FindLatestUses is FindUses for the last limit uses that count, newest first. It omits the repeats and cancels that
 // follow a use which has consumed the identifier.
 func (x *Lookups) FindLatestUses(lookupKey string, limit int) (uses []*Use, err error) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	prefix := buildUsePrefix(lookupKey)
-	end := appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1})
-	err = x.tree.Descend(prefix, end, func(key, _ []byte) (bool, error) {
-		use, err := x.loadUse(key)
-		if err != nil || !use.isListedUnder(lookupKey, &x.state) {
-			return true, err
-		}
+	err = ReadLatestUses(x, lookupKey, func(use *Use) bool {
 		isConsumer := !use.IsLegOfCancelledGroup() && !chain.IsLinkKey(use.ID)
 		for isConsumer && len(uses) > 0 && uses[len(uses)-1].MayBeBinding() {
 			uses = uses[:len(uses)-1]
 		}
 		uses = append(uses, use)
-		return len(uses) < limit || use.MayBeBinding(), nil
+		return len(uses) < limit || use.MayBeBinding()
 	})
 	if err != nil {
-		return nil, explainDamage(err)
+		return nil, err
 	}
 	return uses, nil
 }
 
-// FindUseAt returns the use of the operation at position, which the index must have.
+// ReadLatestUses calls onUse with the results of FindUses, newest first, until it returns false. onUse must not use x.
+func ReadLatestUses(x *Lookups, lookupKey string, onUse func(*Use) (continues bool)) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if identity.IsFoldedKey(lookupKey) && !x.state.HasFoldedUses {
+		return nil
+	}
+	prefix := buildUsePrefix(lookupKey)
+	end := appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1})
+	return explainDamage(x.tree.Descend(prefix, end, func(key, _ []byte) (bool, error) {
+		use, err := x.loadUse(key)
+		return err == nil && (!use.isListedUnder(lookupKey, &x.state) || onUse(use)), err
+	}))
+}
+
+// FindUseAt returns the use of the operation at position, or nil if the index lacks it.
 func (x *Lookups) FindUseAt(position client.Position) (*Use, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.loadUse(appendCursor(nil, client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideDebit}))
+	cursor := client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideDebit}
+	uses, err := x.loadUses(appendCursor([]byte{prefixUse}, cursor))
+	if len(uses) == 0 {
+		return nil, err
+	}
+	return uses[0], nil
 }
 
 func buildTermsPrefix(prefix byte, terms chain.Terms) []byte {

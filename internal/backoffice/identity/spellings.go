@@ -209,7 +209,6 @@ func (s Scheme) FindNamingReference(r References) (text string, isShared bool) {
 }
 
 // DeriveEndToEndKeyOfID returns, if an EndToEndId is an identifier, the lookup key of one with the text id, or else "".
-// Only a use with a derived ID has had no other identifier.
 func (s Scheme) DeriveEndToEndKeyOfID(id string) string {
 	if id == "" || s.Declaration.Rules&chain.EndToEndIDIsUnique == 0 {
 		return ""
@@ -220,6 +219,12 @@ func (s Scheme) DeriveEndToEndKeyOfID(id string) string {
 // DeriveSubstituteKey returns what a payment consumes in place of key, which a link has consumed before it became void.
 func (s Scheme) DeriveSubstituteKey(key string) string {
 	return s.BlindKey(chain.DeriveKey(s.Firm, "\x00\x00"+key))
+}
+
+// DeriveResentID returns the ID of the second attempt at the return with returnID. The index lists that link key under
+// returnID, and the ledger executes it once.
+func (s Scheme) DeriveResentID(returnID string) string {
+	return s.BlindKey(ConvertToLinkKey(s.DeriveLookupKey(returnID)))
 }
 
 // IsStillIdentifier reports whether the declaration still selects lookupKey, which an earlier one has selected for a

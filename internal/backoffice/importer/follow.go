@@ -149,7 +149,7 @@ func (f *File) WaitForHolds(ctx context.Context, results []*Result) {
 func (r *run) waitForHold(ctx context.Context, result *Result) (Status, error) {
 	err := r.importer.UseLookups(ctx, result.Position.Height, func(index *history.Index) error {
 		hold, err := index.FindUseAt(result.Position)
-		if err != nil {
+		if hold == nil {
 			return err
 		}
 		signal, remove := r.importer.holdWaiters.addWaiter(&hold.Entry)

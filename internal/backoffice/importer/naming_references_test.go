@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -116,4 +117,129 @@ func TestKnownIssueIDAndADatedTransactionIDBothPayUnderProtocolV5(t *testing.T) 
 		require.Equal(t, "settled", f.importID("1"))
 		require.Equal(t, "settled", f.submitFile(overlapping))
 	})
+}
+
+// namedForm is a pacs.008 with the text of an ID in one reference. isNamed means that this text identifies it.
+type namedForm struct {
+	name, endToEndID, otherReferences string
+	isNamed                           bool
+}
+
+func listNamedForms(text string) []namedForm {
+	return []namedForm{
+		{"TxId", "customer", "<TxId>" + text + "</TxId>", true},
+		{"EndToEndId", text, "", true},
+		{"EndToEndId beside a TxId", text, "<TxId>other</TxId>", false},
+		{"EndToEndId beside a UETR", text, firstUETR, false},
+	}
+}
+
+func (f *fixture) buildNamedForm(form namedForm) string {
+	return strings.Replace(f.buildDatedPayment(form.otherReferences, 0), "customer-a", form.endToEndID, 1)
+}
+
+func TestIDMeetsAPaymentOnlyIfItsTextNamesThatUnderEachDeclaration(t *testing.T) {
+	for _, rules := range []chain.IdentifierRules{0, chain.TxIDIsUniquePerDate, chain.TxIDMayRepeat} {
+		for _, form := range listNamedForms("inv-1") {
+			for _, first := range []string{"settled", "overlapping", "withdrawn"} {
+				runWithFixture(t, fmt.Sprint(rules, " ", form.name, " ", first), func(f *fixture) {
+					f.declareRules(rules | chain.EndToEndIDIsUnique)
+					f.passTime(time.Hour)
+					row := csvHeader + buildRow("inv-1", f.GetTime(), debitAccount, creditAccount, "7,EUR")
+					second, expected := f.validate(row), possibleDuplicateText
+					if first == "withdrawn" {
+						require.NoError(f.t, f.withdrawPrepared(f.prepareText(f.buildNamedForm(form))))
+						expected = "cancelled"
+					} else {
+						require.Equal(f.t, "settled", f.importText(f.buildNamedForm(form)))
+					}
+					if first != "overlapping" {
+						second = f.validate(row)
+					}
+					if !form.isNamed {
+						expected = "settled$"
+					}
+					require.Regexp(f.t, "^"+expected, f.submitFile(second))
+				})
+			}
+		}
+	}
+}
+
+func TestWithdrawalWithBothDeclarationsOutlastsThem(t *testing.T) {
+	runWithFixture(t, "withdrawn", func(f *fixture) {
+		f.declareRules(chain.TxIDIsUniquePerDate | chain.EndToEndIDIsUnique)
+		f.passTime(time.Hour)
+		message := f.buildDatedPayment(transactionID, 0)
+		require.NoError(f.t, f.withdrawPrepared(f.prepareText(message)))
+		f.passTime(month)
+		f.declareRules(0)
+		require.Regexp(f.t, "^cancelled", f.importText(message))
+	})
+}
+
+const (
+	spelledUETR = "3f2b8c1e-9d4a-4b7c-8e5f-1a2b3c4d5e6f"
+	uetrDigits  = "3f2b8c1e9d4a4b7c8e5f1a2b3c4d5e6f"
+)
+
+func TestEndToEndIDThatStandsAloneMeetsEverySpellingOfAnIdentifier(t *testing.T) {
+	uetr := "<UETR>" + spelledUETR + "</UETR>"
+	for _, rules := range []chain.IdentifierRules{0, chain.TxIDIsUniquePerDate, chain.TxIDMayRepeat} {
+		for _, references := range []string{uetr, transactionID + uetr} {
+			for _, text := range []string{uetrDigits, strings.ToUpper(uetrDigits)} {
+				runWithFixture(t, fmt.Sprint(rules), func(f *fixture) {
+					f.declareRules(rules | chain.EndToEndIDIsUnique)
+					f.passTime(time.Hour)
+					require.Equal(f.t, "settled", f.importText(f.buildDatedPayment(references, 0)))
+					require.Equal(f.t, possibleDuplicateText, f.importText(f.buildNamedForm(namedForm{endToEndID: text})))
+				})
+			}
+		}
+	}
+}
+
+func TestAnotherSpellingOfAFailedHoldIsAFinalConflict(t *testing.T) {
+	runWithFixture(t, "rejected", func(f *fixture) {
+		uetr := "<UETR>" + spelledUETR + "</UETR>"
+		f.options.IsHeld = true
+		require.Equal(f.t, "held", f.importText(f.buildPayment("a", uetr, "1")))
+		f.options.IsHeld = false
+		f.rejectHold(spelledUETR)
+		second := f.buildPayment("b", transactionID+uetr, "1")
+		third := f.buildPayment("c", "<TxId>"+uetrDigits+"</TxId>", "1")
+		for _, text := range []string{second, third, third, second} {
+			require.Regexp(f.t, "^conflict( earlier)?$", f.importText(text))
+		}
+	})
+}
+
+func (f *fixture) buildRepeatingMessage(prefix string, paymentCount int) string {
+	transactions := make([]string, paymentCount)
+	for index := range transactions {
+		transactions[index] = strings.Replace(buildTransaction(transactionID, ""), "customer-a", fmt.Sprint(prefix, index), 1)
+	}
+	return buildMessage("FIToFICstmrCdtTrf", f.GetTime(), transactions...)
+}
+
+// Allocations stand for the uses that are read. The test is not parallel, since they are counted for the whole process.
+func TestSearchForARepeatingTransactionIDDoesNotGrowWithItsUses(t *testing.T) {
+	for _, hasEarlierID := range []bool{false, true} {
+		apitest.RunInVirtualTime(t, func(t *testing.T) {
+			f := startXMLFixture(t)
+			f.declareRules(chain.TxIDMayRepeat | chain.EndToEndIDIsUnique)
+			f.passTime(time.Hour)
+			if hasEarlierID {
+				require.Equal(t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
+			}
+			var allocationCounts []float64
+			for _, paymentCount := range []int{20, 300} {
+				outcomes := f.importText(f.buildRepeatingMessage(fmt.Sprint(paymentCount, "-"), paymentCount))
+				require.Equal(t, paymentCount, strings.Count(outcomes, "settled"))
+				text := f.buildRepeatingMessage("new-", 50)
+				allocationCounts = append(allocationCounts, testing.AllocsPerRun(1, func() { f.validate(text) }))
+			}
+			require.Less(t, allocationCounts[1], 2*allocationCounts[0])
+		})
+	}
 }

@@ -180,14 +180,13 @@ func (m *Importer) BuildWithdrawal(
 			Kind: chain.KindCancel, ID: p.Operation.ID, Keys: p.identifiers.Keys,
 			CreatedAtMs: v.blockTimeMs, CheckedThroughMs: v.checkedThroughMs,
 		}
-		freeIndex := slices.IndexFunc(cancel.Keys[:], func(key string) bool { return key == "" || key == cancel.ID })
-		if p.references.HasFormKey() && !found.hasUse() && v.blindingErr == nil && freeIndex >= 0 {
-			cancel.Keys[freeIndex] = v.scheme.BlindKey(v.scheme.DeriveFormKey(p.references))
-		}
 		// The ledger then refuses the cancel if the missing blocks may have a payment that it has forgotten.
 		if v.describeGapSince(p.Operation.CreatedAtMs) != "" && p.describeUnknownHistory(v, found) != "" &&
 			!acceptsIncompleteHistory {
 			cancel.CheckedThroughMs = min(p.Operation.CreatedAtMs, v.checkedThroughMs)
+		}
+		if p.references.HasFormKey() && !found.hasUse() && v.blindingErr == nil {
+			withdrawal.addKey(&cancel, v.scheme.BlindKey(v.scheme.DeriveFormKey(p.references)))
 		}
 		mayHavePaid := found.hasUse() && !found.hasFailed()
 		if mayHavePaid && found.paidMask == 0 {
@@ -212,6 +211,19 @@ func (m *Importer) BuildWithdrawal(
 	}
 	err := m.visitPreparedPayments(ctx, operations, addCancel)
 	return withdrawal, err
+}
+
+// addKey gives key to cancel if that has room, and otherwise adds a cancel of key to w.
+func (w *Withdrawal) addKey(cancel *client.Operation, key string) {
+	freeIndex := slices.IndexFunc(cancel.Keys[:], func(stated string) bool { return stated == "" || stated == cancel.ID })
+	if freeIndex >= 0 {
+		cancel.Keys[freeIndex] = key
+		return
+	}
+	keyCancel := *cancel
+	keyCancel.ID = key
+	keyCancel.Keys = chain.IdempotencyKeys{key}
+	w.Cancels = append(w.Cancels, keyCancel)
 }
 
 // markSpellingsAsPaid adds to paidMask the identifiers of payment that the ledger can relate to the original, which has

@@ -331,9 +331,19 @@ func convertUse(use *history.Use) Status {
 func (r resolver) findStatus(use *history.Use) (Status, error) {
 	status := convertUse(use)
 	switch {
-	case use.Result.IsRepeat() && !status.hasFailed() && !isUnchangedRetry(use),
-		use.Kind == chain.KindCancel && slices.ContainsFunc(use.Keys[:], chain.IsLinkKey): // It binds a paid payment.
+	case use.Kind == chain.KindCancel && slices.ContainsFunc(use.Keys[:], chain.IsLinkKey): // It binds a paid payment.
 		status.Outcome = outcomeUnknown
+	case use.Result.IsRepeat() && !status.hasFailed() && !isUnchangedRetry(use):
+		// The ledger repeats the opening of a hold, however that has ended. It may have matched only another spelling.
+		hold, err := r.index.FindUseAt(use.Result.Original)
+		if hold != nil && hold.Kind == chain.KindHold && hold.Result.IsApplied() {
+			if status, err = r.findStatus(hold); status.hasFailed() {
+				return status, err
+			}
+		}
+		status = convertUse(use)
+		status.Outcome = outcomeUnknown
+		return status, err
 	case use.Kind == chain.KindCancel && status.Outcome == OutcomeCancelled:
 		err := r.explainCancel(use, &status)
 		return status, err

@@ -155,6 +155,11 @@ func TestConcurrentReturnsWithDistinctIDsSettleWithinTheOriginal(t *testing.T) {
 			require.Equal(f.t, "failed return_exceeds_original", f.describeState("r-3"))
 		}
 		f.requireCredited(20)
+		f.useClient(0, nil)
+		f.moveToAnotherMachine()
+		for _, id := range []string{"r-1", "r-2"} {
+			require.Equal(f.t, "return settled", f.findText(id), "the recipient's search for %s", id)
+		}
 	})
 }
 

@@ -98,19 +98,13 @@ func (r resolver) hasLostOnlyTheKey(i *instruction) (bool, error) {
 	return slices.ContainsFunc(uses, isWinner) && (i.takesReturnKey || !slices.ContainsFunc(uses, mayBeReplacement)), err
 }
 
-// deriveResentID returns the ID of the second attempt at the return of i. The index lists that link key under the
-// RtrId, and the ledger executes it once.
-func deriveResentID(scheme identity.Scheme, i *instruction) string {
-	return scheme.BlindKey(identity.ConvertToLinkKey(i.identifiers.LookupKeys[0]))
-}
-
 // resumeReturn makes i the second attempt at its return, if an earlier run has ended before it sent that.
 func (v *fileValidator) resumeReturn(i *instruction, index *history.Index) (isResumed bool, err error) {
 	if i.earlier.Reason != ReasonPossibleDuplicate || i.Operation.CreatedAtMs <= v.cutoffMs {
 		return false, nil
 	}
 	if isResumed, err = (resolver{index, v.scheme}).hasLostOnlyTheKey(i); isResumed {
-		i.identifiers.ID, i.identifiers.Keys = deriveResentID(v.scheme, i), chain.IdempotencyKeys{}
+		i.identifiers.ID, i.identifiers.Keys = v.scheme.DeriveResentID(i.references.ID), chain.IdempotencyKeys{}
 		i.earlier = resolution{}
 		v.checkNewPayment(i)
 	}
@@ -133,7 +127,7 @@ func (r *run) resendReturn(ctx context.Context, i *instruction, receipt *client.
 	}
 	receipt, err = r.queue.submitAndWait(ctx, r.options.getLastBlockTimeMs(&i.Payment), func() (client.Operation, error) {
 		operation, err := r.buildOperation(i)
-		operation.ID = deriveResentID(r.scheme, i)
+		operation.ID = r.scheme.DeriveResentID(i.references.ID)
 		operation.Keys = chain.IdempotencyKeys{}
 		return operation, cmp.Or(err, r.checkDeadline(i))
 	})

@@ -112,7 +112,6 @@ func (o *SubmitOptions) checkForgottenIDs(
 		return 0, err
 	}
 	hasHorizon := checkedThroughMs > session.Genesis.Time.UnixMilli()
-	search.toleratesStall = !hasHorizon
 	unusedThroughMs, err := o.checkReferences(search, submitter, hasHorizon, operations)
 	if err == nil && search.session.Index != nil {
 		// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
@@ -151,8 +150,8 @@ type idSearch struct {
 	session                  *firmindex.Session
 	acceptsIncompleteHistory bool
 	isIndexCurrent           bool
-	// toleratesStall means that the ledger still has every ID. The index then needs only a recent block if no read
-	// barrier ends, as the search of the ledger does.
+	// toleratesStall means that the ledger has every ID and reference, and so stops a repeat itself. The index then needs
+	// only a recent block if no read barrier ends. A validator that is cut off serves such a block too.
 	toleratesStall bool
 	// lastID and lastUse are the argument and the result of the latest findLastUse.
 	lastID  string

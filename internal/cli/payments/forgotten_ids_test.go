@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/cli/connection"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
@@ -16,24 +17,40 @@ import (
 
 func TestSearchForAChosenIDEndsInAStall(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		require.NoError(t, checkChosenIDWithoutAQuorum(t, apitest.Start(t, apitest.Options{})))
+	})
+}
+
+// A validator that is cut off looks like a stall, while other validators may settle an import with that TxId.
+func TestChosenIDNeedsACurrentIndexAfterADeclaration(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		network := apitest.Start(t, apitest.Options{})
 		network.CommitBlock()
-		network.HasNoQuorum.Store(true)
-		config := network.GetClientConfig(0)
-		config.Endpoints, config.DisableFallback = config.Endpoints[:1], true // One validator's denial needs the index.
-		sdk := apitest.NewClient(t, config)
-		session := &connection.Session{
-			Client: sdk, Verifier: config.Verifier, Genesis: network.Genesis, Keyring: sdk.GetKeyring(),
-			Profile: client.Profile{Signer: config.Signer},
-		}
-		command := new(cobra.Command)
-		command.SetContext(t.Context())
-		command.SetErr(io.Discard)
-		options := SubmitOptions{id: "invoice-17", Options: connection.Options{
-			ProfilePath: filepath.Join(t.TempDir(), "client.toml"), Timeout: 30 * time.Second,
-		}}
-		transfer := apitest.NewTransfer(0, 1)
-		transfer.ID = options.id
-		require.NoError(t, options.checkIDsBeforeSending(command, session, transfer))
+		createdAtMs := network.GetTime().UnixMilli()
+		declaration, err := chain.BuildDeclaration(client.GenerateID(createdAtMs), createdAtMs, chain.TxIDIsUniquePerDate)
+		require.NoError(t, err)
+		require.True(t, network.CommitBlock(network.SignBatch(0, declaration)).Results[0].IsApplied())
+		require.Error(t, checkChosenIDWithoutAQuorum(t, network))
 	})
+}
+
+func checkChosenIDWithoutAQuorum(t *testing.T, network *apitest.Network) error {
+	network.CommitBlock()
+	network.HasNoQuorum.Store(true)
+	config := network.GetClientConfig(0)
+	config.Endpoints, config.DisableFallback = config.Endpoints[:1], true // One validator's denial needs the index.
+	sdk := apitest.NewClient(t, config)
+	session := &connection.Session{
+		Client: sdk, Verifier: config.Verifier, Genesis: network.Genesis, Keyring: sdk.GetKeyring(),
+		Profile: client.Profile{Signer: config.Signer},
+	}
+	command := new(cobra.Command)
+	command.SetContext(t.Context())
+	command.SetErr(io.Discard)
+	options := SubmitOptions{id: "invoice-17", Options: connection.Options{
+		ProfilePath: filepath.Join(t.TempDir(), "client.toml"), Timeout: 30 * time.Second,
+	}}
+	transfer := apitest.NewTransfer(0, 1)
+	transfer.ID = options.id
+	return options.checkIDsBeforeSending(command, session, transfer)
 }

@@ -207,7 +207,7 @@ func (s *referenceSearch) findIndexedUses(
 				slices.Contains(identity.ListStoredFoldedKeys(use.ID), lookupKey)
 			if isVoid, err := index.IsVoidLink(s.scheme, use); err != nil {
 				return nil, err
-			} else if isIdentifier && !isVoid && (lookupKey != endToEndKey || chain.IsDerivedKey(use.ID)) {
+			} else if isIdentifier && !isVoid && (lookupKey != endToEndKey || use.IsNamedByEndToEndID(s.scheme, lookupKey)) {
 				addUse(use)
 			}
 		}
@@ -310,6 +310,7 @@ func (o *SubmitOptions) checkReferences(
 	if err := importer.FindMissingSecret(search.getContext(), session.Client, &references.scheme); err != nil {
 		return 0, err
 	}
+	search.toleratesStall = !hasHorizon && references.isLedgerComplete()
 	if references.needsIndex {
 		latest, err := session.GetCommit(search.getContext(), 0)
 		if err != nil {

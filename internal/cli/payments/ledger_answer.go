@@ -68,22 +68,28 @@ func reportLinkedIdentifier(command *cobra.Command, options *connection.Options,
 }
 
 // followSubstituteKey returns the key and the receipt of the signer's operation that has consumed a substitute for the
-// ID of key, if receipt is that of a link. Otherwise, and after a failed read, it returns its arguments.
+// ID of key, if receipt is that of a link, or of a return that has lost to a concurrent one. Otherwise, and after a failed
+// read, it returns its arguments.
 func followSubstituteKey(
 	ctx context.Context, session *connection.Session, key client.LookupKey, receipt *client.Receipt,
 ) (client.LookupKey, *client.Receipt) {
-	if !receipt.Operation.IsLinkingCancel() || key.Signer != session.Profile.Signer {
+	mayBeResent := receipt.Operation.Kind == client.KindReturn && receipt.Operation.ID == key.ID && receipt.Result.IsRepeat()
+	if !receipt.Operation.IsLinkingCancel() && !mayBeResent || key.Signer != session.Profile.Signer {
 		return key, receipt
 	}
 	ctx, cancel := context.WithTimeout(connection.AllowRecentState(ctx), OptionalStateTimeout)
 	defer cancel()
 	references, err := newReferenceSearch(ctx, session)
-	if err != nil || references.blindingErr != nil || references.scheme.Declaration.TimeMs == 0 {
+	if err != nil || references.blindingErr != nil || references.scheme.Declaration.TimeMs == 0 && !mayBeResent {
 		return key, receipt
 	}
 	substitute := key
 	substitute.ID = references.scheme.DeriveSubstituteKey(references.scheme.DeriveReferenceKey(key.ID))
-	if substituteReceipt, err := session.GetOperationStatus(ctx, substitute); err == nil {
+	if mayBeResent {
+		substitute.ID = references.scheme.DeriveResentID(key.ID)
+	}
+	substituteReceipt, err := session.GetOperationStatus(ctx, substitute)
+	if err == nil && (!mayBeResent || substituteReceipt.Operation.Kind == client.KindReturn) {
 		return substitute, substituteReceipt
 	}
 	return key, receipt

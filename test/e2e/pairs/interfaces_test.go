@@ -151,7 +151,7 @@ func (f *firm) importCSV(a *attempt) answer {
 
 const pacs008Format = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
 <GrpHdr><MsgId>message</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>
-</GrpHdr><CdtTrfTxInf><PmtId><EndToEndId>order-%d</EndToEndId>%s</PmtId><IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt>
+</GrpHdr><CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId>%s</PmtId><IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt>
 <IntrBkSttlmDt>%s</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Debtor</Nm></Dbtr>
 <DbtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></DbtrAgt>
 <CdtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></CdtrAgt>
@@ -162,8 +162,22 @@ func (f *firm) formatMessage(a *attempt, transactionID, uetr string) string {
 	if uetr != "" {
 		references += "<UETR>" + uetr + "</UETR>"
 	}
-	return fmt.Sprintf(pacs008Format, a.formatTime(), a.number, references, amountText, f.settlementDate,
+	return f.formatTransaction(a, fmt.Sprint("order-", a.number), references)
+}
+
+func (f *firm) formatTransaction(a *attempt, endToEndID, otherReferences string) string {
+	return fmt.Sprintf(pacs008Format, a.formatTime(), endToEndID, otherReferences, amountText, f.settlementDate,
 		formatDebtorBIC(a.number), creditorBIC)
+}
+
+func (f *firm) importEndToEndID(a *attempt) answer {
+	return f.importFile(a, f.formatTransaction(a, a.reference, ""))
+}
+
+// importUnrelatedPayment pays from fundingAccount with a TxId, and with the reference of a as the EndToEndId.
+func (f *firm) importUnrelatedPayment(a attempt) answer {
+	a.number = fundingNumber
+	return f.importFile(&a, f.formatTransaction(&a, a.reference, "<TxId>"+a.otherTransactionID+"</TxId>"))
 }
 
 func (f *firm) formatBothReferences(a *attempt) string {

@@ -148,11 +148,14 @@ func (r *pairRun) newAttempt(s side, createdAt time.Time) *attempt {
 	}
 }
 
-func (r *pairRun) sendFirst() {
+func (r *pairRun) sendFirst(s scenario) {
 	a := r.newAttempt(r.first, time.Now().Truncate(time.Millisecond))
 	a.outcome, a.hasEmptyHistory, r.firstAttempt = r.outcome, true, a
 	switch r.outcome {
 	case outcomeLost:
+		if s.hasUniqueEndToEndIDs && r.first.spelling.family == familyText && r.second.role != roleEndToEndID {
+			assert.Equal(r.t, stateSettled, r.importUnrelatedPayment(*a).state)
+		}
 		return
 	case outcomeAccepted, outcomeReleased:
 		a.outcome = outcomeHeld
@@ -291,7 +294,7 @@ func runPairs(t *testing.T, s scenario, pairs []pair, typeScriptModule string, r
 	if s.isConcurrent {
 		f.runPhase(program, s.before, runs, (*pairRun).sendConcurrently)
 	} else {
-		f.runPhase(firstProgram, s.before, runs, (*pairRun).sendFirst)
+		f.runPhase(firstProgram, s.before, runs, func(r *pairRun) { r.sendFirst(s) })
 		f.runPhase(program, s.between, runs, func(r *pairRun) { r.sendSecond(s) })
 	}
 	for _, r := range runs {
@@ -309,6 +312,7 @@ func TestPairs(t *testing.T) {
 	for index, s := range scenarios {
 		pairs := slices.DeleteFunc(listPairs(), func(p pair) bool {
 			return s.excludes != nil && s.excludes(p) || p.isMatchedOnlyByASearch() || !pattern.MatchString(p.String()) ||
+				hasEndToEndID(p) && !s.hasUniqueEndToEndIDs ||
 				typeScriptModule == "" && strings.Contains(p.String(), "typescript")
 		})
 		rand.New(rand.NewPCG(*seed, uint64(index))).Shuffle(len(pairs), func(a, b int) {

@@ -27,12 +27,18 @@ type scenario struct {
 	isConcurrent bool
 	// mayRefuse means that the firm's history is incomplete, so that a new payment need not settle.
 	mayRefuse bool
+	// hasUniqueEndToEndIDs means that the firm declares them before the first attempts.
+	hasUniqueEndToEndIDs bool
 	// excludes, unless nil, selects the pairs of which nothing is promised.
 	excludes func(pair) bool
 }
 
 func hasTransactionID(p pair) bool {
 	return p.first.role == roleTransactionID || p.second.role == roleTransactionID || p.outcome == outcomeDuplicate
+}
+
+func hasEndToEndID(p pair) bool {
+	return p.first.role == roleEndToEndID || p.second.role == roleEndToEndID
 }
 
 func hasGeneratedID(p pair) bool { return p.first.spelling.family == familyGenerated }
@@ -50,15 +56,9 @@ var scenarios = []scenario{
 	{name: "unique-per-date", between: declareRules("--txid", "unique-per-date"), excludes: func(p pair) bool {
 		return p.outcome == outcomeDuplicate // The declaration ends its link.
 	}},
-	{name: "dated-from-the-start", before: declareRules("--txid", "unique-per-date"), excludes: func(p pair) bool {
-		// A TestKnownIssue has such a pair.
-		return p.first.role == roleTransactionID && p.second.isSDK &&
-			(p.first.spelling.name == nameCompact && p.second.spelling.name != nameCompact || p.outcome == outcomeDuplicate)
-	}},
+	{name: "dated-from-the-start", before: declareRules("--txid", "unique-per-date"), excludes: isUnmatchedDatedID},
 	{name: "dated-concurrent", isConcurrent: true, before: declareRules("--txid", "unique-per-date"),
-		excludes: func(p pair) bool {
-			return p.outcome != outcomeSettled || p.first.spelling.family != familyText || !hasTransactionID(p)
-		}},
+		excludes: isNoRaceWithATransactionID},
 	{name: "may-repeat", between: declareRules("--txid", "may-repeat"), excludes: hasTransactionID},
 	{name: "unique-end-to-end-id", between: declareRules("--end-to-end-id", "unique"), excludes: func(p pair) bool {
 		return hasGeneratedID(p) && p.outcome == outcomeLost // Beside a UETR such a TxId is refused.
@@ -69,6 +69,32 @@ var scenarios = []scenario{
 	{name: "upgrade", firstRelease: "0.4.0", excludes: isUnmatchedAfterUpgrade},
 	{name: "activation", firstRelease: "0.4.0", between: (*firm).activateLatestProtocol,
 		excludes: isUnmatchedAfterUpgrade},
+	{name: "end-to-end-id-from-the-start", before: declareRules("--end-to-end-id", "unique"), hasUniqueEndToEndIDs: true,
+		excludes: func(p pair) bool { return !hasEndToEndID(p) }},
+	{name: "both-declarations", before: declareBothRules, hasUniqueEndToEndIDs: true, excludes: func(p pair) bool {
+		return isUnmatchedDatedID(p) || p.first.hasThreeIdentifiers() && p.second.isSDK || hasGeneratedID(p)
+	}},
+	{name: "both-declarations-concurrent", isConcurrent: true, before: declareBothRules, hasUniqueEndToEndIDs: true,
+		excludes: func(p pair) bool {
+			return isNoRaceWithATransactionID(p) || p.first.hasThreeIdentifiers() || p.second.hasThreeIdentifiers()
+		}},
+}
+
+var declareBothRules = declareRules("--txid", "unique-per-date", "--end-to-end-id", "unique")
+
+// isUnmatchedDatedID selects the pairs in which only a search finds a dated TxId. A TestKnownIssue has such a pair.
+func isUnmatchedDatedID(p pair) bool {
+	return p.first.role == roleTransactionID && p.second.isSDK &&
+		(p.first.spelling.name == nameCompact && p.second.spelling.name != nameCompact || p.outcome == outcomeDuplicate)
+}
+
+func isNoRaceWithATransactionID(p pair) bool {
+	return p.outcome != outcomeSettled || p.first.spelling.family != familyText || !hasTransactionID(p)
+}
+
+// hasThreeIdentifiers reports whether the reference is a TxId beside a UETR. With a unique EndToEndId, no key is free.
+func (s side) hasThreeIdentifiers() bool {
+	return s.role == roleTransactionID && s.name != "pacs008-txid"
 }
 
 // isUnmatchedAfterUpgrade selects the pairs in which only a search finds what release 0.4.0 has sent.

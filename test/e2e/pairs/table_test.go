@@ -73,6 +73,8 @@ const (
 	roleKey
 	roleTransactionID
 	roleUETR
+	// roleEndToEndID is that of an EndToEndId without another reference.
+	roleEndToEndID
 )
 
 // paymentInterface is one way to send a payment.
@@ -95,6 +97,8 @@ var interfaces = []*paymentInterface{
 		send: (*firm).importBothReferences},
 	{name: "pacs008-both", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate, outcomeWithdrawn},
 		send: (*firm).importBothReferences},
+	{name: "pacs008-end-to-end", role: roleEndToEndID, isImport: true, outcomes: []string{outcomeHeld, outcomeWithdrawn},
+		send: (*firm).importEndToEndID},
 	{name: "gateway-json", isImport: true, outcomes: []string{outcomeReturned}, send: (*firm).putJSON},
 	{name: "gateway-xml", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate},
 		send: (*firm).postXML},
@@ -114,6 +118,8 @@ func (i *paymentInterface) acceptsSpelling(s spelling) bool {
 		return s.family == familyUETR && s.name == "lower"
 	case roleTransactionID:
 		return s.family == familyText || s.family == familyGenerated || s.name == nameCompact
+	case roleEndToEndID:
+		return s.family == familyText || s.name == nameCompact
 	case roleKey:
 		return s.family != familyGenerated && s.family != familyLong // The key of a long ID meets no other spelling.
 	}
@@ -160,7 +166,9 @@ func listPairs() (pairs []pair) {
 }
 
 // hidesDigits reports whether the ledger sees the 32 digits of a UUID only as a blinded key.
-func (s side) hidesDigits() bool { return s.spelling.name == nameCompact && s.role == roleKey }
+func (s side) hidesDigits() bool {
+	return s.spelling.name == nameCompact && (s.role == roleKey || s.role == roleEndToEndID)
+}
 
 // hasNoCommonIdentifier reports whether the ledger knows the two spellings as unrelated identifiers. A TestKnownIssue
 // has such a pair.
