@@ -70,10 +70,14 @@ describe("a firm without volume", { timeout: 300_000 }, () => {
   before(async () => (devnet = await startDevnet()));
   after(() => devnet.stop());
 
-  test("it learns the quota's name before its timeout, and can cancel", async (context) => {
+  async function setVolume(bytes: string) {
     const voters = ["firm-000", "firm-001", "firm-002"].map((firm) => devnet.getKeyFile(firm, "consensus"));
-    const limits = ["volume_per_second", "volume_burst"].flatMap((name) => ["set_quota", "firm-000", name, "1024"]);
+    const limits = ["volume_per_second", "volume_burst"].flatMap((name) => ["set_quota", "firm-000", name, bytes]);
     await devnet.applyChange(voters, ...limits);
+  }
+
+  test("it learns the quota's name before its timeout, and can cancel", async (context) => {
+    await setVolume("1024");
     const client = devnet.createClient("firm-000", { timeoutMs: 600_000 });
     context.after(() => client.closeConnections());
     // This overdraft takes minutes to repay.
@@ -91,13 +95,16 @@ describe("a firm without volume", { timeout: 300_000 }, () => {
   test("it refuses at once what would be too late behind its backlog", async (context) => {
     const client = devnet.createClient("firm-000", { timeoutMs: 600_000 });
     context.after(() => client.closeConnections());
-    for (let index = 0; index < 200; index++) client.submitOperation(createTransfer(1n)).catch(() => {});
+    const backlog = Promise.allSettled(Array.from({ length: 200 }, () => client.submitOperation(createTransfer(1n))));
     // A hold is queued, and ends as pending, until the client has measured its rate.
     let error: unknown;
     for (let attempt = 0; attempt < 5 && !(error instanceof VolumeError); attempt++) {
       const hold: Hold = { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 20_000) };
       error = await client.submitOperation(hold).catch((cause: unknown) => cause);
     }
+    // Pending calls would keep the process alive until their timeout.
+    await setVolume("1048576");
+    await backlog;
     assert.ok(error instanceof VolumeError, String(error));
   });
 });
