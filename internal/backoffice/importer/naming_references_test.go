@@ -243,3 +243,37 @@ func TestSearchForARepeatingTransactionIDDoesNotGrowWithItsUses(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatOfAPaymentWithoutAddedKeysIsSettledOnAnIndexThatLacksIt(t *testing.T) {
+	for rules, form := range map[chain.IdentifierRules]namedForm{
+		0:                         {endToEndID: "a", otherReferences: "<TxId>" + uetrDigits + "</TxId>" + firstUETR},
+		chain.TxIDIsUniquePerDate: {endToEndID: "a", otherReferences: transactionID},
+		chain.EndToEndIDIsUnique:  {endToEndID: "a"},
+	} {
+		for _, isChanged := range []bool{false, true} {
+			runWithFixture(t, fmt.Sprint(rules, " changed ", isChanged), func(f *fixture) {
+				f.declareRules(rules)
+				f.passTime(time.Hour)
+				text := f.buildNamedForm(form)
+				file := f.validate(text)
+				original, err := file.buildOperation(file.lastChunk[0])
+				require.NoError(f.t, err)
+				original.Keys[1] = "" // Release 0.4.0 sent this form.
+				receipt, err := f.config.Client.Submit(f.t.Context(), original)
+				require.NoError(f.t, err)
+				require.True(f.t, receipt.Result.IsApplied())
+				f.startIndexAtSnapshot()
+				f.options.AcceptsIncompleteHistory = true
+				expected := "settled earlier"
+				if isChanged {
+					text = changeAmount(text)
+					expected = possibleDuplicateText
+				}
+				for range 2 {
+					require.Equal(f.t, expected, f.importText(text))
+				}
+				f.requireCredited(25)
+			})
+		}
+	}
+}

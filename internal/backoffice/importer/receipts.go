@@ -42,6 +42,10 @@ func (r *run) resolveReceipt(ctx context.Context, s *submission, receipt *client
 	if s.isAnswer() {
 		return r.resolveFailedAnswer(ctx, s, receipt)
 	}
+	receipt, err := r.repeatWithoutAddedKeys(ctx, s.instruction, receipt)
+	if err != nil {
+		return Status{Outcome: OutcomePending}, err
+	}
 	height, err := r.resendReturn(ctx, s.instruction, receipt)
 	if err != nil {
 		return Status{Outcome: OutcomePending}, err

@@ -125,10 +125,24 @@ func (s *useSearch) addUses(uses []*history.Use) error {
 		}
 		// A repeat whose original the index lacks stands for it.
 		if !isBinding {
-			s.originals = append(s.originals, use)
+			s.originals = append(s.originals, selectMostComplete(use, uses[index+1:]))
 		}
 	}
 	return nil
+}
+
+// selectMostComplete returns use or, if that is a conflict with a settled payment, a retry among later that has the
+// content of that payment.
+func selectMostComplete(use *history.Use, later []*history.Use) *history.Use {
+	if use.Result.Outcome == chain.OutcomeConflict {
+		for _, retry := range later {
+			if isUnchangedRetry(retry) && retry.Result.Outcome == chain.OutcomeSettled && retry.ID == use.ID &&
+				retry.Result.Original == use.Result.Original {
+				return retry
+			}
+		}
+	}
+	return use
 }
 
 // finding is a resolution with the uses behind it.

@@ -12,7 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// Two results of the ledger leave a payment without the outcome that it is due, however often it is repeated. Each
+// Some results of the ledger leave a payment without the outcome that it is due, however often it is repeated. Each
 // needs a second operation.
 
 // reasonCodeLate is the ISO 20022 status reason for a payment that has missed its deadline.
@@ -50,6 +50,28 @@ func (r resolver) explainCancel(cancel *history.Use, status *Status) error {
 		status.Reason, status.ReasonCode = chain.ReasonExpired.String(), reasonCodeLate
 	}
 	return err
+}
+
+// repeatWithoutAddedKeys returns receipt, unless that may be a conflict only since the original, which the index lacks,
+// has none of the keys that release 0.4.0 did not add. It then returns the receipt of that form, which cannot execute:
+// after a conflict the ledger keeps the ID for as long as an operation with this creation time is valid.
+func (r *run) repeatWithoutAddedKeys(
+	ctx context.Context, i *instruction, receipt *client.Receipt,
+) (*client.Receipt, error) {
+	sent, result := &receipt.Operation, receipt.Result
+	if result.Outcome != chain.OutcomeConflict || result.OriginalOutcome != chain.OutcomeSettled || i.original != nil ||
+		sent.Kind != chain.KindTransfer || r.describeGapSince(0) == "" {
+		return receipt, nil
+	}
+	declared, _ := r.scheme.SelectIdentifiers(i.references)
+	if declared.ID != sent.ID || declared.Keys == sent.Keys {
+		return receipt, nil
+	}
+	return r.queue.submitAndWait(ctx, 0, func() (client.Operation, error) {
+		operation, err := r.buildOperation(i)
+		operation.Keys = declared.Keys
+		return operation, err
+	})
 }
 
 // isResentReturn reports whether use is the second attempt of resendReturn.
