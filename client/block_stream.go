@@ -68,6 +68,8 @@ type blockStream[T any] struct {
 	accept                blockAcceptor[T]
 	getCommit             func(T) Commit
 	deliver               func(T) error
+	// endsAtPrunedBlock, unless nil, says whether a block that some endpoint has pruned is awaited from no other.
+	endsAtPrunedBlock func() bool
 
 	// lastHash is that of the last delivered block, or zero.
 	lastHash   Hash
@@ -111,7 +113,7 @@ func (s *blockStream[T]) run(ctx context.Context) error {
 		case s.nextHeight != startHeight:
 			s.idleRoundCount = 0
 			continue
-		case isPermanent:
+		case isPermanent, s.endsAtPrunedBlock != nil && errors.Is(joinFailures(failures), ErrPruned) && s.endsAtPrunedBlock():
 			return joinFailures(failures)
 		}
 		s.idleRoundCount++

@@ -48,17 +48,26 @@ func (r FirmReader) ReadBlocks(ctx context.Context, query BlockRange, onBlock fu
 		deliverErr = onBlock(block)
 		return deliverErr
 	}
+	var uncoveredHeight uint64 // The history lacks that block.
 	for {
-		err := r.Client.ReadBlocks(ctx, query.FromHeight, query.ToHeight, deliver)
+		stream, hasEndedEarly := r.Client.newBlockStream(query.FromHeight, min(query.ToHeight, noEndHeight-1), deliver), false
+		// The validator of a removed firm never gets a later block, and still asks for a retry.
+		stream.endsAtPrunedBlock = func() bool {
+			keeper, err := r.findHistoryKeeper(ctx)
+			hasEndedEarly = keeper == "" && err == nil && query.FromHeight != uncoveredHeight
+			return hasEndedEarly
+		}
+		err := stream.run(ctx)
 		if deliverErr != nil || !errors.Is(err, ErrPruned) {
 			return err
 		}
 		prunedHeight := query.FromHeight
 		if historyErr := r.readHistory(ctx, query, deliver); deliverErr != nil || !errors.Is(historyErr, ErrPruned) {
 			return historyErr
-		} else if query.FromHeight == prunedHeight {
+		} else if query.FromHeight == prunedHeight && !hasEndedEarly {
 			return errors.Join(err, historyErr)
 		}
+		uncoveredHeight = query.FromHeight
 	}
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -138,7 +139,8 @@ func TestAdministratorReadsTheHistoryFromTheRemovedValidator(t *testing.T) {
 			governance.Action{
 				Kind: governance.AppointAdministrator, Name: removed.Name, PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
 			})
-		f.PruneWithHistory(f.commitEmptyBlocks(60) - 10)
+		lastHeight := f.commitEmptyBlocks(60)
+		f.PruneWithHistory(lastHeight - 10)
 		removed.IsNotReady.Store(true) // As after a restart.
 		removed.ReportsRemoval.Store(true)
 		config := f.GetClientConfig(0)
@@ -148,10 +150,15 @@ func TestAdministratorReadsTheHistoryFromTheRemovedValidator(t *testing.T) {
 		require.NoError(t, err)
 		_, err = client.FirmReader{Client: administrator, Firm: removed.Name}.FindHistoryCommit(t.Context(), 5)
 		require.NoError(t, err)
+		_, removedHeight := removed.Store.GetRange()
+		startedAt := time.Now() // It is virtual.
+		require.NoError(t, client.FirmReader{Client: administrator, Firm: removed.Name}.ReadBlocks(t.Context(),
+			client.BlockRange{FromHeight: removedHeight + 1, ToHeight: lastHeight},
+			func(*client.CommittedBlock) error { return nil }))
+		require.Less(t, time.Since(startedAt), 5*time.Second)
 		f.Validators[1].Stop()
 		f.Validators[2].Stop()
-		_, lastHeight := removed.Store.GetRange()
-		_, err = administrator.GetBlock(t.Context(), lastHeight) // Its history lacks the blocks that it still has.
+		_, err = administrator.GetBlock(t.Context(), removedHeight) // Its history lacks the blocks that it still has.
 		require.NoError(t, err)
 	})
 }
