@@ -206,10 +206,29 @@ func TestSharedKeyExcludesOnlyItsDerivedKey(t *testing.T) {
 			require.Equal(t, isShared, submitKeys("repeat", shared, otherKey).MatchIndex == 2)
 			require.Equal(t, isShared, submitKeys("program", key).OriginalOutcome == chain.OutcomeSettled)
 
+			ownKey := chain.FormatSharedKey(chain.DeriveKey(firmA, "own"))
+			require.True(t, submitKeys("own", ownKey).IsApplied())
+			require.True(t, submitKeys("after own", ownKey).IsRepeat())
+
 			cancelledKey := chain.DeriveKey(firmA, "3")
 			require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, h.buildKeyedCancel(cancelledKey)).Outcome)
 			require.Equal(t, isShared,
 				submitKeys("late", chain.FormatSharedKey(cancelledKey)).OriginalOutcome == chain.OutcomeCancelled)
 		}
+	}
+}
+
+func TestSharedFormOfAnOwnIdentifierDoesNotReplaceItsRecord(t *testing.T) {
+	h := newShortRetentionHarness(t, chain.ProtocolV6)
+	id, key := chain.DeriveKey(firmA, "id"), chain.DeriveKey(firmA, "key")
+	for identifier, transfer := range map[string]chain.Operation{
+		id:  h.buildKeyedTransfer(id, chain.FormatSharedKey(id)),
+		key: h.buildKeyedTransfer(chain.DeriveKey(firmA, "other"), key, chain.FormatSharedKey(key)),
+	} {
+		require.True(t, h.submitV2(firmA, transfer).IsApplied())
+		_, found, err := h.LookUpID(firmA, identifier)
+		require.NoError(t, err)
+		require.True(t, found, identifier)
+		require.Equal(t, chain.OutcomeSettled, h.submitV2(firmA, transfer).Outcome)
 	}
 }

@@ -22,11 +22,17 @@ func (g *generator) addRandomIdentifiers(signer string, operation chain.Operatio
 	if g.random.IntN(5) == 0 {
 		operation.ID = g.pickSpelledID(operation.CreatedAtMs)
 	}
+	if g.random.IntN(12) == 0 {
+		operation.ID = g.pickSharedOrDerivedKey(operation)
+	}
 	keyed := operation
 	for index := range g.random.IntN(1 + chain.MaxIdempotencyKeys) {
 		keyed.Keys[index] = fmt.Sprint("key-", operation.CreatedAtMs, "-", g.random.IntN(6))
 		if g.random.IntN(12) == 0 {
 			keyed.Keys[index] = g.pickDerivedKey(operation)
+		}
+		if g.random.IntN(5) == 0 {
+			keyed.Keys[index] = g.pickSharedOrDerivedKey(operation)
 		}
 		if sent := g.sent[signer]; len(sent) > 0 && g.random.IntN(4) == 0 {
 			if other := pickElement(g.random, operation, sent[len(sent)-1]); other.CreatedAtMs == operation.CreatedAtMs {
@@ -50,6 +56,12 @@ func (g *generator) pickSpelledID(createdAtMs int64) string {
 
 func (g *generator) pickDerivedKey(operation chain.Operation) string {
 	return chain.DeriveKey("", fmt.Sprint(operation.CreatedAtMs, "-", g.random.IntN(24)))
+}
+
+// pickSharedOrDerivedKey returns one of the first results of pickDerivedKey, usually in its shared form.
+func (g *generator) pickSharedOrDerivedKey(operation chain.Operation) string {
+	key := chain.DeriveKey("", fmt.Sprint(operation.CreatedAtMs, "-", g.random.IntN(2)))
+	return pickElement(g.random, key, chain.FormatSharedKey(key), chain.FormatSharedKey(key))
 }
 
 // addRandomAlias usually gives payer's operation or leg an alias if it may have one, and sometimes a stale one.

@@ -105,3 +105,11 @@ func TestKnownIssueWithdrawalOfRelease040IsALink(t *testing.T) {
 	h.submitV2(firmA, h.buildKeyedCancel(testLinkKey, key))
 	requireRefusal(t, linkReason, h.submitV2(firmA, h.buildKeyedTransfer(testLinkKey, key)))
 }
+
+// Expected: a final answer, since the group has not executed and no longer can.
+func TestKnownIssueFirstWithdrawAfterTheRetentionIsRefused(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	group, _, _ := h.buildTrade("17", 2)
+	h.advanceTime(8 * dayMs)
+	requireRefusal(t, chain.ReasonCreatedTooLongAgo, h.withdrawGroup(firmB, group))
+}

@@ -181,6 +181,9 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 	node.model.ProtocolVersion = protocol.Version
 	input, results := node.input, node.execution.Results
 	require.Equal(t, node.model.ExecuteBlock(input.Height, input.TimeMs, input.Batches, results), results)
+	for _, member := range modelSigners {
+		require.Equal(t, node.model.OperationCounts[member], readOperationCount(node.execution.state, member), member)
+	}
 	for _, batch := range input.Batches {
 		for _, operation := range batch.Operations {
 			m.seenResults[operation.Kind.String()+" "+cmp.Or(results[0].Reason.String(), results[0].Outcome.String())]++
@@ -191,6 +194,14 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 		m.seenResults["hold freed"]++
 	}
 	m.pending = append(m.pending, node)
+}
+
+func readOperationCount(s *state, member string) uint64 {
+	key := chain.GetOperationCountKey(member)
+	for _, record := range statetree.Records.List(s.records, key, key+"\xff", 1) {
+		return chain.DecodeOperationCount(record.Value).Count
+	}
+	return 0
 }
 
 func (m *modelTest) commitBranch(t *rapid.T) {
@@ -375,6 +386,9 @@ func checkUpgradeAgainstModel(
 			m.requireReason(chain.ReasonNone, firmC, m.buildActivation(activatedVersion, m.activationHeight))
 		}
 		m.committed = &branchNode{input: m.blocks[len(m.blocks)-1].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
+		for _, member := range modelSigners {
+			m.committed.model.OperationCounts[member] = readOperationCount(m.state, member)
+		}
 		m.committed.model.ReleaseLimit = options.ReleaseLimit
 		m.generator.hasHoldBursts = options.ReleaseLimit == 1 && !isPlain
 		for _, firm := range []string{firmA, firmB} {

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -72,16 +73,43 @@ func foldID(m *Model, o chain.Operation) (folded string, isShared bool) {
 	return derived.Text, derived.IsShared
 }
 
-// hasExclusiveLegs reports whether the folded ID of one of legs excludes another.
+// identifier is one text under which the ledger looks an operation up.
+type identifier struct {
+	text       string
+	matchIndex int
+	isShared   bool
+}
+
+// listIdentifiers returns the identifiers of o in the order of their matching.
+func listIdentifiers(m *Model, o chain.Operation) (identifiers []identifier) {
+	for index, text := range []string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key} {
+		if index > 0 && text == o.ID { // A key may repeat the ID.
+			continue
+		}
+		digits, isShared := strings.CutPrefix(text, "wl~-")
+		if isShared = isShared && m.foldsIDs && index > 0 && len(digits) == 32; isShared {
+			text = "key-" + digits
+		}
+		if text != "" && (!isShared || !o.HasIdentifier(text)) {
+			identifiers = append(identifiers, identifier{text, index, isShared})
+		}
+	}
+	if folded, isShared := foldID(m, o); folded != "" {
+		identifiers = append(identifiers, identifier{folded, 0, isShared})
+	}
+	return identifiers
+}
+
+// hasExclusiveLegs reports whether two identifiers of one payer's legs are equal, and not both shared.
 func hasExclusiveLegs(m *Model, legs []chain.Operation) bool {
-	for index, leg := range legs {
-		folded, isShared := foldID(m, leg)
-		for otherIndex, other := range legs {
-			otherFolded, isOtherShared := foldID(m, other)
-			if folded != "" && otherIndex != index && other.GetPayer() == leg.GetPayer() &&
-				(other.HasIdentifier(folded) || otherFolded == folded && (!isShared || !isOtherShared)) {
+	isSharedByID := map[ID]bool{}
+	for _, leg := range legs {
+		for _, used := range listIdentifiers(m, leg) {
+			id := ID{leg.GetPayer(), used.text}
+			if isShared, isSeen := isSharedByID[id]; isSeen && (!isShared || !used.isShared) {
 				return true
 			}
+			isSharedByID[id] = used.isShared
 		}
 	}
 	return false
@@ -89,18 +117,16 @@ func hasExclusiveLegs(m *Model, legs []chain.Operation) bool {
 
 // findEarlierUse returns the first original of the identifiers of payer's o that has paid or is held, or else the first.
 func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record, matchIndex int, isUsed bool) {
-	folded, isShared := foldID(m, o)
-	if isShared && m.sharedIDs[ID{payer, folded}] {
-		folded = ""
-	}
-	for index, identifier := range []string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key, folded} {
-		index %= 1 + chain.MatchIndexAlias
-		original, found := m.findOriginal(ID{payer, identifier})
+	for _, used := range listIdentifiers(m, o) {
+		if used.isShared && m.sharedIDs[ID{payer, used.text}] {
+			continue
+		}
+		original, found := m.findOriginal(ID{payer, used.text})
 		if original.Result.Outcome == chain.OutcomeSettled {
-			return original, index, true
+			return original, used.matchIndex, true
 		}
 		if found && !isUsed {
-			earlier, matchIndex, isUsed = original, index, true
+			earlier, matchIndex, isUsed = original, used.matchIndex, true
 		}
 	}
 	return earlier, matchIndex, isUsed
@@ -126,23 +152,22 @@ func isRespelledImport(m *Model, payer string, o chain.Operation) bool {
 // bindUnusedIdentifiers gives each unused identifier of payer's o the outcome of its earlier use, which may be o itself.
 func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position chain.Position) {
 	original, _, hasOriginal := m.findEarlierUse(payer, o)
-	identifiers := o.ListIdentifiers()
-	switch folded, isShared := foldID(m, o); {
-	case folded == "":
-	case !isShared:
-		identifiers = append(identifiers, folded)
-	case original.Position == position && (original.Result.Outcome == chain.OutcomeSettled ||
-		m.bindings[ID{payer, folded}].Result.Outcome != chain.OutcomeSettled):
-		m.bindings[ID{payer, folded}] = original
-		m.sharedIDs[ID{payer, folded}] = true
-	}
-	for _, identifier := range identifiers {
-		if m.bindings[ID{payer, identifier}].Result.Outcome != chain.OutcomeSettled {
-			delete(m.sharedIDs, ID{payer, identifier})
+	for _, used := range listIdentifiers(m, o) {
+		id := ID{payer, used.text}
+		hasPaid := m.bindings[id].Result.Outcome == chain.OutcomeSettled
+		if used.isShared {
+			if original.Position == position && (original.Result.Outcome == chain.OutcomeSettled || !hasPaid) {
+				m.bindings[id] = original
+				m.sharedIDs[id] = true
+			}
+			continue
 		}
-		if _, isUsed := m.findOriginal(ID{payer, identifier}); hasOriginal && !isUsed {
+		if !hasPaid {
+			delete(m.sharedIDs, id)
+		}
+		if _, isUsed := m.findOriginal(id); hasOriginal && !isUsed {
 			original.isBoundByRepeat = original.Position != position
-			m.bindings[ID{payer, identifier}] = original
+			m.bindings[id] = original
 		}
 	}
 }

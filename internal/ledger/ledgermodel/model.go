@@ -74,8 +74,10 @@ type Model struct {
 	foreignGroups []foreignGroup
 	// bindings holds the original of each used identifier that is not the ID of an operation in Records.
 	bindings map[ID]Record
-	// sharedIDs holds the keys of bindings that are long IDs without their hyphens.
+	// sharedIDs holds the keys of bindings that are long IDs without their hyphens, or were stated as shared keys.
 	sharedIDs map[ID]bool
+	// OperationCounts holds the certified count of each member.
+	OperationCounts map[string]uint64
 	// foldsIDs is set while a batch of version 2 executes under protocol 6.
 	foldsIDs bool
 	// recordedKinds holds the kinds of the operations under protocol 5.
@@ -104,7 +106,8 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
 		freedHolds: map[chain.Operation]bool{}, ownScopes: map[string]string{}, ReleaseLimit: 2048,
 		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
-		bindings: map[ID]Record{}, sharedIDs: map[ID]bool{}, recordedKinds: map[chain.Position]chain.Kind{},
+		OperationCounts: map[string]uint64{},
+		bindings:        map[ID]Record{}, sharedIDs: map[ID]bool{}, recordedKinds: map[chain.Position]chain.Kind{},
 		suspendedScopes: map[string]string{}, firstKeys: map[string]chain.PublicKey{}, requiresAliases: map[string]bool{}, lastOmissionsMs: map[string]int64{},
 		declarations: map[string]chain.Declaration{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
@@ -143,6 +146,7 @@ func (m *Model) Clone() *Model {
 	clone.foreignGroups = slices.Clip(m.foreignGroups)
 	clone.blockTimes = maps.Clone(m.blockTimes)
 	clone.bindings = maps.Clone(m.bindings)
+	clone.OperationCounts = maps.Clone(m.OperationCounts)
 	clone.sharedIDs = maps.Clone(m.sharedIDs)
 	clone.recordedKinds = maps.Clone(m.recordedKinds)
 	clone.declarations = maps.Clone(m.declarations)
@@ -175,9 +179,29 @@ func (m *Model) ExecuteBlock(
 		for _, operation := range batch.Operations {
 			position := chain.Position{Height: height, Index: len(results)}
 			results = append(results, m.executeOperation(batch, operation, position, actual[len(results)]))
+			countOperation(m, batch.Signer, operation, results[position.Index])
 		}
 	}
 	return results
+}
+
+// countOperation counts o once for its signer unless it was refused, and once for each other owner if it took effect.
+func countOperation(m *Model, signer string, o chain.Operation, result chain.Result) {
+	if m.ProtocolVersion < chain.ProtocolV6 || result.Outcome == chain.OutcomeRefused {
+		return
+	}
+	members := map[string]bool{signer: true}
+	for _, part := range append(o.ListLegs(), o) {
+		terms := part.GetTerms()
+		for _, account := range []string{terms.Debit, terms.Credit} {
+			if account != "" && result.IsApplied() {
+				members[chain.GetAccountFirm(account)] = true
+			}
+		}
+	}
+	for member := range members {
+		m.OperationCounts[member]++
+	}
 }
 
 func (m *Model) getHorizonMs() int64 { return m.timeMs - m.genesis.Parameters.IDRetentionMs }

@@ -27,7 +27,9 @@ func IterateFurtherKeys(operation *chain.Operation, foldsIDs bool) iter.Seq[Furt
 			if further.IsShared {
 				further.Text = chain.ParseSharedKey(key)
 			}
-			if !yield(further) {
+			// A shared binding would replace the record of that identifier.
+			isStated := further.IsShared && operation.HasIdentifier(further.Text)
+			if !isStated && !yield(further) {
 				return
 			}
 		}
@@ -75,6 +77,8 @@ func computeFurtherKeys(batch *chain.Batch, foldsIDs, hasFoldedID bool) (further
 			texts = make([]string, 0, len(batch.Operations)-index)
 		}
 		further.addOperation(operation)
+		// Protocol 5 also takes a shared key that IterateFurtherKeys omits for an ordinary one.
+		further.HasSharedKey = further.HasSharedKey || foldsIDs && slices.ContainsFunc(operation.Keys[:], chain.IsSharedKey)
 		for key := range IterateFurtherKeys(operation, foldsIDs) {
 			texts = append(texts, key.Text)
 			further.Counts[index]++
