@@ -325,6 +325,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [memo-blocks-other-payment](bugs/payments/memo-blocks-other-payment.md) | A customer's remittance text blocks another customer's payment |
 | [message-takes-payment-reference](bugs/payments/message-takes-payment-reference.md) | `status` says `settled` for a rejected payment after a recall |
 | [misread-csv-files](bugs/payments/misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
+| [naming-reference-faults](bugs/payments/naming-reference-faults.md) | The keys of a naming reference missed some payments, and refused others |
 | [naming-reference-pays-as-an-id](bugs/payments/naming-reference-pays-as-an-id.md) | The text that names a payment could be cancelled, or paid again as an ID |
 | [neutral-action-ignores-parentheses](bugs/payments/neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
 | [old-cancel-races-a-new-form](bugs/payments/old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
@@ -385,6 +386,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
 | [reported-txid-not-found](bugs/payments/reported-txid-not-found.md) | The payer could not find a payment by the TxId that its gateway reported |
 | [resent-accept-settles-other-hold-after-fork](bugs/payments/resent-accept-settles-other-hold-after-fork.md) | After a fork, a resent accept settled another payer's hold |
+| [resent-return-not-found](bugs/payments/resent-return-not-found.md) | A resent return was not found by its `RtrId` |
 | [resent-return-shows-derived-id](bugs/payments/resent-return-shows-derived-id.md) | The feed, `find` and statements showed a derived ID for a return |
 | [resent-return-stays-pending](bugs/payments/resent-return-stays-pending.md) | A return that settled by its second attempt stayed PDNG |
 | [results-that-repeats-change](bugs/payments/results-that-repeats-change.md) | Some results change with a repeat, or never end |
@@ -401,9 +403,11 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [sdk-pays-cancelled-uetr](bugs/payments/sdk-pays-cancelled-uetr.md) | An SDK paid a UETR that the import had cancelled |
 | [settled-payment-reimported-as-failed](bugs/payments/settled-payment-reimported-as-failed.md) | A settled payment is reported as finally failed |
 | [settled-return-stays-pending](bugs/payments/settled-return-stays-pending.md) | A pacs.028 reports a settled return as a possible duplicate |
+| [shared-key-replaces-own-record](bugs/payments/shared-key-replaces-own-record.md) | A shared key replaced the record of its own operation |
 | [shown-form-changes-its-failure](bugs/payments/shown-form-changes-its-failure.md) | The shown form of a long ID was given a failure, and then paid |
 | [slow-clock-retry-of-rejected-hold-says-settled](bugs/payments/slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
 | [snapshot-return-by-uetr-pays-other-firm](bugs/payments/snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
+| [spelling-of-a-failed-hold-stays-unknown](bugs/payments/spelling-of-a-failed-hold-stays-unknown.md) | Another spelling of a failed hold stayed a possible duplicate |
 | [statement-aborts-without-error](bugs/payments/statement-aborts-without-error.md) | The gateway closed the connection for a camt.053 with six decimals |
 | [status-exits-zero-for-unpaid-id](bugs/payments/status-exits-zero-for-unpaid-id.md) | `status ID` exits with 0 for an ID that has not paid |
 | [status-request-answers-with-return](bugs/payments/status-request-answers-with-return.md) | A pacs.028 about an unsent payment got ACSC from a return |
@@ -736,6 +740,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [participant-directory-loses-sponsor-history](bugs/history/participant-directory-loses-sponsor-history.md) | One participant's unreadable directory cost the sponsor its own history |
 | [removed-firm-history-unreadable](bugs/history/removed-firm-history-unreadable.md) | An administrator could not read a removed firm's history |
 | [removed-participant-loses-history](bugs/history/removed-participant-loses-history.md) | A removed participant lost its last week of history |
+| [removed-validator-delays-index](bugs/history/removed-validator-delays-index.md) | An administrator's index waited a minute at the blocks after a removal |
 | [restore-drops-newer-history](bugs/history/restore-drops-newer-history.md) | A restore discarded the history since the backup |
 | [revoked-key-reads-history](bugs/history/revoked-key-reads-history.md) | A revoked key read the firm's history while its validator rebuilt the ledger |
 | [sponsor-change-leaves-history-gap](bugs/history/sponsor-change-leaves-history-gap.md) | The documented change of a sponsor left a gap in the participant's history |

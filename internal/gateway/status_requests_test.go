@@ -12,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
@@ -102,6 +103,28 @@ func TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling(t *testing.
 			}
 		})
 	}
+}
+
+// Release 0.4.0 sends a message with returns of 0.60 and 0.30 without a marker, and only the first reaches a block.
+// Expected: a request that may concern the second stays PDNG.
+func TestKnownIssueUnsentReturnOfRelease040IsAnsweredFromItsSibling(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+		require.Contains(t, string(payer.sendMessage(buildPacs008()).body), "ACSC")
+		sender := apitest.NewClient(t, network.GetClientConfig(1))
+		original, err := sender.GetPayment(t.Context(), "firm-000", testUETR)
+		require.NoError(t, err)
+		first, err := chain.BuildReturn(identity.DeriveReturnID("firm-000", testUETR, 60), network.GetTime().UnixMilli(),
+			original, 60)
+		require.NoError(t, err)
+		first.Details = &chain.Details{Elements: []chain.Element{{Name: "MsgId", Text: "m"}, {Name: "OrgnlTxId", Text: "t-1"}}}
+		_, err = sender.Submit(t.Context(), first)
+		require.NoError(t, err)
+		payer.requireCredited(40)
+		require.Equal(t, "ACSC", payee.requestStatus(formatOriginalGroup("m", "pacs.004.001.09")+originalUETR))
+	})
 }
 
 // A return that is alone in its block stands for one that release 0.4.0 has sent without its sibling, or a marker.

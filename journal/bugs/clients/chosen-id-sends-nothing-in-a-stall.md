@@ -7,4 +7,8 @@ Found when the script of `receipt-file-overlap` failed in its set-up. Release 0.
 **Fix.** While the ledger still has every ID, the update waits 1.5 s for the barrier, and then accepts a block of the last 10 s, as the search of the ledger does.
 Once IDs have expired the barrier stays, as in 0.4.0: only the index then relates some spellings, and the command sends as soon as the chain resumes.
 
-**Test.** `TestSearchForAChosenIDEndsInAStall`.
+**That fix paid twice** (`stale-index-in-stall-pays-twice`, found before any release by an independent test of the fixes, by a model). A cut-off validator looks like a stall, and
+serves a recent block while the chain goes on. Under `unique-per-date`, only the index stops an ID that spells an imported `TxId`. So the barrier also stays after a
+declaration, and on a chain that began before protocol 5.
+
+**Tests.** `TestSearchForAChosenIDEndsInAStall`, `TestChosenIDNeedsACurrentIndexAfterADeclaration`.

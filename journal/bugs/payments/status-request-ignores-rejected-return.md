@@ -15,7 +15,7 @@ failed the usual single return, and a key has no room beside an `RtrId`.
 
 **A message of release 0.4.0** has no marker, and no block shows which release has sent it. So a partial return from before protocol 6 answers only a request
 that states its `RtrId`, or if it has none, its amount. Release 0.4.0 answered no such request. An importer of 0.4.0 that still runs under protocol 6 is not covered;
-a marker for every single return would cover it, for a further block and a permanent record each.
+a marker for every single return would cover it, for a further block and a permanent record each (`TestKnownIssueUnsentReturnOfRelease040IsAnsweredFromItsSibling`).
 
 **Tests.** `TestStatusRequestCountsTheRejectedReturnsOfAMessage`, `TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling`,
 `TestPartialReturnOfProtocolV5IsNamedOnlyByItsAmountOrRtrID`.

@@ -35,4 +35,7 @@ An [earlier entry](../clients/spellings-of-a-reference.md#what-stays-open) rejec
   (`TestKnownIssueSDKPaysAnotherSpellingOfADatedTransactionID`).
 - An index that starts at a snapshot cannot tell whether the key is free. At first it omitted the key, and the back office's model showed that an unchanged repeat then
   became a conflict. It now sends the key, so an ID in its gap can stop a later date.
-- The ledger's model does not know this form.
+- Under `may-repeat`, the importer reads at most 8 uses to see whether the key is free. A `TxId` that was sent that often without the key, as by release 0.4.0, never gets it.
+- An operation that states both forms of one key has only the derived one. Otherwise its shared binding [replaced its own record](../../bugs/payments/shared-key-replaces-own-record.md).
+
+Independent tests found [five faults](../../bugs/payments/naming-reference-faults.md) in the first version.
