@@ -531,6 +531,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [slow-link-catch-up-wastes-bandwidth](bugs/consensus/slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
 | [slow-processors](bugs/consensus/slow-processors.md) | Slow processors made every proposer overdue |
 | [slow-syncs-stall-chain](bugs/consensus/slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
+| [substitute-skipped-while-it-yields](bugs/consensus/substitute-skipped-while-it-yields.md) | Two substitutes of a silent proposer failed a round |
 | [unpayable-batches-stay-in-pools](bugs/consensus/unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
 | [withdraw-diverges-validators](bugs/consensus/withdraw-diverges-validators.md) | One member's withdraw made validators diverge, and the chain did not restart |
 | [wrong-parent-is-not-penalized](bugs/consensus/wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |

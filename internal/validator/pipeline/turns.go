@@ -46,6 +46,8 @@ type turn struct {
 	prevotedAt monotonic.Optional
 	// isYielding means that a skipped candidate's block may be on its way, so this validator proposes no new one.
 	isYielding bool
+	// isExpectedYielding means that expected is a substitute that first waits for another, which proposed the parent.
+	isExpectedYielding bool
 }
 
 // turnWatcher skips the proposers that are overdue, and reports how each has used its turn.
@@ -96,6 +98,8 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	t.isYielding = w.selector.IsAwaitingSuspected(view, t.selection) ||
 		runProposer != component.NoValidator && runProposer != state.self &&
 			!w.env.HasReached(view.Now, t.dueAt.GetOr(view.Now)+w.getSlack(state))
+	t.isExpectedYielding = runProposer != component.NoValidator && runProposer != t.expected &&
+		t.expected != t.selection.GetCandidate(0) && runProposer != t.selection.GetCandidate(0)
 	switch {
 	// A candidate that was skipped for its whole run may still have proposed a child of its own lost block.
 	case isOrphan && proposal.Validator == t.selection.GetExpected() || isInvalid && t.skipCount == maxOverdueSkips:
@@ -278,6 +282,10 @@ func (w *turnWatcher) getRoundTripToExpected(view component.View, state *heightS
 // computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
 func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c *candidate) time.Duration {
 	deadline := w.computeExpectedArrival(view, state) + w.getSlack(state) + state.turn.loadMargin
+	if t := &state.turn; t.isExpectedYielding { // Its wait uses up the slack, so it needs a margin even without load.
+		arrival := t.dueAt.GetOr(view.Now) + w.getSlack(state) + w.getRoundTripToExpected(view, state)/2
+		deadline = max(deadline, arrival+overdueMargin)
+	}
 	if c == nil {
 		return deadline
 	}

@@ -68,7 +68,9 @@ firms, and 66% with 39. But the p99 rose, so the first 6 s understate these atta
 
 The other strategies may also be worse over longer attacks. A run of 20 s takes up to 5 GB and 370 CPU seconds.
 
-## Two substitutes can race (open)
+## Two substitutes could race
+
+[The cause and its fix](../../bugs/consensus/substitute-skipped-while-it-yields.md) were found later.
 
 `TestProposerThatAbstainsIsSkippedAndFailsNoRound` fails with seed 6 at fc8e87ef: 3 failed rounds, and a p99 of 701 ms. Ranks 1 and 2 of height 124 both get their skip certificates, propose 4 ms
 apart, and split the prevotes. That is one of 40 seeds, and none of 40 at 0fcb5111. The commit that changed the timing was not found, nor why rank 1 was late. The test is unchanged.

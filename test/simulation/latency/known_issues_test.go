@@ -27,19 +27,21 @@ func TestKnownIssueSiteOfOverloadedValidatorsIsTakenForSlow(t *testing.T) {
 	require.Positive(t, runOneSeed(t, options).CountEvents(event.SiteStateChanged{}))
 }
 
+// Expected: no gap exceeds 5 s, as with seed 1 in TestOversizedBlocksCauseNoStallWhenProcessorTimeIsShort. Seeds 2 to 8
+// all exceed 11 s.
+func TestKnownIssueOversizedBlocksStallTheChainWhenProcessorTimeIsShort(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 15*time.Second)
+	options.CostFactor = 30
+	options.Scenario.Seed = 2
+	require.Greater(t, runAtDesignRate(t, options).MaxCommitGap, 5*time.Second)
+}
+
 // Expected: the blocks after a failed round drain the backlog, so no transfer waits much longer than the longest gap
 // between two blocks and one block interval.
 func TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall(t *testing.T) {
 	const blockInterval = 2 * time.Second
 	result := runLateProposals(t)
 	require.Greater(t, result.Uncovered.Max, 3*(result.MaxCommitGap+blockInterval)/2)
-}
-
-// Expected: only one of the substitutes for a silent proposer proposes, so that no round fails.
-func TestKnownIssueTwoSubstitutesOfASilentProposerFailARound(t *testing.T) {
-	options := newOptions(t, workload.ScenarioSteady, 5*time.Second)
-	options.Scenario.Seed, options.Strategy, options.FaultyCount = 123, "abstain", 1
-	require.Positive(t, runOneSeed(t, options).FailedRoundCount)
 }
 
 // The site executes every block that it has missed. Expected: it votes at the chain's height within 10 s of the heal.
@@ -49,4 +51,12 @@ func TestKnownIssueLongBypassedSiteCatchesUpSlowly(t *testing.T) {
 	result := runOneSeed(t, options)
 	t.Logf("recovery %v", result.MaxRecovery)
 	require.Greater(t, result.MaxRecovery, 10*time.Second)
+}
+
+// The links pass the first bandwidth probe. Expected: each of the site's two members declares and withdraws once, as at
+// 2 Mbit/s.
+func TestKnownIssueSiteWithNearlyEnoughBandwidthIsBypassedTwice(t *testing.T) {
+	result := runOneSeed(t, newFaultOptions(t, 20*time.Second, "1000,rate,eu-west,5\n16000,heal,eu-west,\n"))
+	require.Less(t, result.MaxRecovery, 5*time.Second)
+	require.Greater(t, result.CountEvents(event.SlowLinksDeclared{}), 4)
 }

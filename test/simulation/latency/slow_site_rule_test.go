@@ -30,7 +30,7 @@ func TestCrawlingSiteGetsItsReceiptsAtABlockIntervalOfTwoSeconds(t *testing.T) {
 	options.ValidatorCount = 12
 	options.Scenario.Rate = 2000
 	options.MinBlockInterval = 2 * time.Second
-	require.Less(t, runOneSeed(t, options).Uncovered.P50, 4*time.Second)
+	require.Less(t, runOneSeed(t, options).Uncovered.P50, 3*time.Second)
 }
 
 func TestSiteWithUnequalLinksThatLoseOnlyBandwidthGetsItsReceipts(t *testing.T) {

@@ -51,6 +51,15 @@ func TestProposerThatAbstainsIsSkippedAndFailsNoRound(t *testing.T) {
 	failedRounds.assertAtMost(runStrategy(t, "abstain", 1), 0, 0)
 }
 
+// With this seed two substitutes share a run of heights, and the second first waits for a proposal of the first.
+func TestSubstituteThatWaitsForTheProposerOfItsParentIsNotSkipped(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 5*time.Second)
+	options.Scenario.Seed = 123
+	options.Strategy = "abstain"
+	options.FaultyCount = 1
+	require.Zero(t, runOneSeed(t, options).FailedRoundCount)
+}
+
 func TestProposalForHalfOfTheValidatorsReachesTheOthers(t *testing.T) {
 	p99.assertAtMost(runStrategy(t, "split", 1), 800*time.Millisecond, 800*time.Millisecond)
 }
