@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -234,6 +235,11 @@ func TestRunSavesAheadOfPruningInFewFilesAndRebuildsADamagedOne(t *testing.T) {
 		runFor(maxSaveDelay)
 		requireComplete(t, history, blockLog)
 		require.EqualValues(t, 1, history.GetStatus(blockLog).RepairedSegments)
+
+		// This damage follows the first check of a run, so only a repeated one finds it.
+		time.AfterFunc(maxSaveDelay, func() { assert.NoError(t, fs.FlipBit(files[2].getPath(), 800)) })
+		runFor(2 * maxSaveDelay)
+		require.EqualValues(t, 2, history.GetStatus(blockLog).RepairedSegments)
 		require.NoError(t, checkFiles(t, openHistory(fs, Options{}), blockLog))
 	})
 }

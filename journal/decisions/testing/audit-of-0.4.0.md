@@ -18,7 +18,7 @@ mutants and to review tests.
 | TypeScript SDK | It takes a third of four members' SDK submissions, so it races with the Go SDK and HTTP for the same IDs. It also reads balances and streams entries. | Its receipts go through the audit's verifier, and its encryption must equal the audit's. |
 | Gateway | A participant's hub pays a firm's hub, in JSON and pacs.008, with holds, deadlines, concurrent repeats, reused IDs and racing partial returns, also after the ID retention. Each has two instances, which are killed, stopped and paused, and lose their index. | Each payment has its own amount, so the check needs to know nothing of the identifiers that the gateway derives. |
 
-The gateways and TypeScript run only by flag. They add five processes, which a CI machine with two cores lacks the time for.
+The gateways and TypeScript ran only by flag, [until 0.5.0](tests-that-can-fail.md). They add five processes, which a CI machine with two cores lacks the time for.
 
 ## The promises
 
