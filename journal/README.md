@@ -197,6 +197,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [promise-audit](decisions/testing/promise-audit.md) | What did the black-box audit of the guarantees find? |
 | [audit-of-0.4.0](decisions/testing/audit-of-0.4.0.md) | What does release 0.4.0 promise, and what did its audit find? |
 | [tiers-and-layout](decisions/testing/tiers-and-layout.md) | How are tests and packages divided, and what did the seeds and fuzzers of 0.4.0 find? |
+| [tests-that-can-fail](decisions/testing/tests-that-can-fail.md) | Which tests had been loosened, and which are strict again? |
 | [protocol-5-from-outside](decisions/testing/protocol-5-from-outside.md) | Does protocol 5 answer wrongly on real processes, and what became of the reproductions of 0.3.0's bugs? |
 | [release-faults](decisions/testing/release-faults.md) | Do the regression tests fail on the release that had the fault? |
 | [review](decisions/testing/review.md) | What did two reads of the changes since release 0.1.0 find? |
