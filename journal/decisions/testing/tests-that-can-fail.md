@@ -7,7 +7,7 @@ tests went through the list, and through the tests that later fixes had changed.
 
 | Finding | State |
 |---|---|
-| K53: `make test-latency` fails | The [race of two substitutes](../../bugs/consensus/substitute-skipped-while-it-yields.md) is fixed, and CI runs its seed. The test that failed passes its eight seeds; the whole target was not run to its end. CI still skips the tests of distributions, which take an hour of processor time. |
+| K53: `make test-latency` fails | The [race of two substitutes](../../bugs/consensus/substitute-skipped-while-it-yields.md) is fixed, and CI runs its seed. 19 of the 19 tests that need `-seeds` were run to their end with eight seeds, among them the one that failed. They and the package's other tests pass. CI still skips the tests of distributions, which take an hour of processor time. |
 | K54, K55: the audit's large profiles failed, or ran only on earlier code | Not run for this entry. They need more than four cores. |
 | K56: the limit for a needed slow site rose by 5 s | Already back at 20 and 25 s. |
 | K57: the gateways' operations escape "no client submitted" | Closed as described below. **Open:** once an ID's retention has ended, the model still learns from the result whether the ledger has forgotten it. The manual allows either, and another check still forbids a second payment. |
