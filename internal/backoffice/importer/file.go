@@ -317,6 +317,7 @@ func (v *fileValidator) checkChunk() error {
 		if v.options.IsAtomic {
 			v.repeatUnusedSearches(searches, index)
 		}
+		removeExcludedSharedKeys(v.lastChunk)
 		for offset := 0; offset < len(searches) && err == nil; offset++ {
 			err = v.checkInstruction(v.lastChunk[offset], &searches[offset], index)
 		}

@@ -37,7 +37,17 @@ func (s *useSearch) addNamingUses(references identity.References) error {
 		return nil
 	}
 	return s.addKeyUses(append(s.scheme.ListFoldedKeys(text), s.scheme.DeriveLookupKey(text)),
-		func(use *history.Use) bool { return !s.hasConsumedText(use, text) })
+		func(use *history.Use) bool {
+			return !s.hasConsumedText(use, text) && !s.hasDatedText(use, text, references.SettlementDate)
+		})
+}
+
+// hasDatedText reports whether a spelling of text identifies use as its TxId of settlementDate, which may be empty.
+func (r resolver) hasDatedText(use *history.Use, text, settlementDate string) bool {
+	earlier := identity.ReadReferences(use.ID, use.Details)
+	return r.scheme.Declaration.Rules&chain.TxIDIsUniquePerDate != 0 && earlier.SettlementDate != "" &&
+		!areDifferent(earlier.SettlementDate, settlementDate) &&
+		chain.FoldSpelling(earlier.TransactionID) == chain.FoldSpelling(text)
 }
 
 // addNamingKey lets the new payment of i meet the alias of an ID with the text that names it, if it has room. It omits
@@ -46,6 +56,9 @@ func (v *fileValidator) addNamingKey(i *instruction, index *history.Index) error
 	text, isShared := v.scheme.FindNamingReference(i.references)
 	_, isGenerated := chain.ParseGeneratedID(text)
 	digits := identity.FormatUUIDDigits(text)
+	if !isShared { // Every spelling meets these digits. A dated TxId needs the room for the dated key of its digits.
+		text = cmp.Or(digits, text)
+	}
 	keys := &i.identifiers.Keys
 	hasRoom := keys[1] == "" || keys[0] == i.identifiers.ID // A key that repeats the ID adds no identifier.
 	if text == "" || isGenerated || digits != "" && digits != text || !hasRoom || i.original != nil ||
@@ -89,6 +102,22 @@ func (r resolver) isNamingKeyFree(text string) (isFree bool, err error) {
 		}
 	}
 	return true, nil
+}
+
+// removeExcludedSharedKeys removes each shared key that the naming key of another of instructions would exclude. A file
+// that has both states that they are distinct payments.
+func removeExcludedSharedKeys(instructions []*instruction) {
+	isStated := map[string]bool{}
+	for _, i := range instructions {
+		if key := i.identifiers.Keys[1]; i.references.TransactionID == "" && chain.IsDerivedKey(key) {
+			isStated[key] = true
+		}
+	}
+	for _, i := range instructions {
+		if key := i.identifiers.Keys[1]; chain.IsSharedKey(key) && isStated[chain.ParseSharedKey(key)] {
+			i.identifiers.Keys[1] = ""
+		}
+	}
 }
 
 // removeRepeatedSharedKeys leaves each shared key in only one of instructions, since a valid group has no identifier twice.

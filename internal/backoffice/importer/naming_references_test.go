@@ -277,3 +277,55 @@ func TestRepeatOfAPaymentWithoutAddedKeysIsSettledOnAnIndexThatLacksIt(t *testin
 		}
 	}
 }
+
+func TestDatedTransactionIDMeetsOnlyTodaysEndToEndIDThatStandsAlone(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{0: possibleDuplicateText, 3 * day: "settled"} {
+		runWithFixture(t, delay.String(), func(f *fixture) {
+			f.declareRules(chain.TxIDIsUniquePerDate | chain.EndToEndIDIsUnique)
+			f.passTime(time.Hour)
+			require.Equal(f.t, "settled", f.importText(f.buildNamedForm(namedForm{endToEndID: "1"})))
+			f.passTime(delay)
+			require.Equal(f.t, expected, f.importText(f.buildDatedPayment(transactionID, 0)))
+		})
+	}
+}
+
+func TestOtherSpellingOfANamingReferenceDoesNotPay(t *testing.T) {
+	buildForms := func(text string) []namedForm {
+		return []namedForm{{endToEndID: text}, {endToEndID: text[:8], otherReferences: "<TxId>" + text + "</TxId>"}}
+	}
+	upper := strings.ToUpper(uetrDigits)
+	for _, texts := range [][2]string{{uetrDigits, upper}, {upper, uetrDigits}} {
+		for _, first := range buildForms(texts[0]) {
+			for _, second := range buildForms(texts[1]) {
+				runWithFixture(t, "dated", func(f *fixture) {
+					f.declareRules(chain.TxIDIsUniquePerDate | chain.EndToEndIDIsUnique)
+					f.passTime(time.Hour)
+					require.Equal(f.t, "settled", f.importText(f.buildNamedForm(first)))
+					require.Equal(f.t, possibleDuplicateText, f.importText(f.buildNamedForm(second)))
+					require.Equal(f.t, "settled earlier", f.importText(f.buildNamedForm(first)))
+				})
+			}
+		}
+	}
+	runWithFixture(t, "withdrawn", func(f *fixture) {
+		f.declareRules(chain.TxIDMayRepeat | chain.EndToEndIDIsUnique)
+		f.passTime(time.Hour)
+		require.NoError(f.t, f.withdrawPrepared(f.prepareText(f.buildNamedForm(namedForm{endToEndID: upper}))))
+		require.Regexp(f.t, "^cancelled", f.importID(upper))
+	})
+}
+
+func TestFileSettlesAnEndToEndIDAndARepeatingTransactionIDWithOneText(t *testing.T) {
+	for _, isAtomic := range []bool{false, true} {
+		runWithFixture(t, fmt.Sprint("atomic ", isAtomic), func(f *fixture) {
+			f.declareRules(chain.TxIDMayRepeat | chain.EndToEndIDIsUnique)
+			f.passTime(time.Hour)
+			f.options.IsAtomic = isAtomic
+			text := buildMessage("FIToFICstmrCdtTrf", f.GetTime(),
+				strings.Replace(buildTransaction("", ""), "customer-a", "1", 1), buildTransaction(transactionID, ""))
+			require.Equal(f.t, "settled, settled", f.importText(text))
+			require.Equal(f.t, "settled earlier, settled earlier", f.importText(text))
+		})
+	}
+}

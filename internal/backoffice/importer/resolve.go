@@ -407,7 +407,7 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 			return use.Kind == chain.KindCancel && use.Keys[0] != "" && use.Result.IsRepeat() || use.TimeMs < dateStartMs
 		}
 		if declaration.Rules&chain.TxIDIsUniquePerDate != 0 {
-			if err := s.addUndatedUses(references.TransactionID, isOfEarlierDate); err != nil {
+			if err := s.addUndatedUses(references, isOfEarlierDate); err != nil {
 				return hidden, err
 			}
 		}
@@ -446,15 +446,21 @@ func (s *useSearch) addKeyUses(lookupKeys []string, isExcluded func(*history.Use
 	return nil
 }
 
-// addUndatedUses adds the uses that have a spelling of transactionID, which is unique only per date, as an identifier
-// without a date.
-func (s *useSearch) addUndatedUses(transactionID string, isExcluded func(*history.Use) bool) error {
+// addUndatedUses adds the uses that have a spelling of the TxId in references, which is unique only per date, as an
+// identifier without a date, or another spelling of it with the same date.
+func (s *useSearch) addUndatedUses(references identity.References, isExcluded func(*history.Use) bool) error {
+	transactionID := references.TransactionID
 	keys := append(s.scheme.ListFoldedKeys(transactionID), s.scheme.DeriveLookupKey(transactionID))
+	endToEndKey := s.scheme.DeriveEndToEndKeyOfID(transactionID)
 	return s.addKeyUses(keys, func(use *history.Use) bool {
 		earlier := identity.ReadReferences(use.ID, use.Details)
+		if earlier.TransactionID != transactionID && s.hasDatedText(use, transactionID, references.SettlementDate) {
+			return false
+		}
 		isDated := earlier.SettlementDate != "" &&
 			chain.FoldSpelling(earlier.TransactionID) == chain.FoldSpelling(transactionID)
-		return chain.IsDerivedKey(use.ID) || isDated || isReturn(use) || isExcluded(use)
+		isNamedByText := !chain.IsDerivedKey(use.ID) || endToEndKey != "" && use.IsNamedByEndToEndID(s.scheme, endToEndKey)
+		return !isNamedByText || isDated || isReturn(use) || isExcluded(use)
 	})
 }
 

@@ -341,6 +341,10 @@ func TestKnownIssueReferenceKeyOfDigitsMissesALaterUUID(t *testing.T) {
 	requirePaidTwice(t, "nothing", "uuid4 go-key compact settled > go-id lower")
 }
 
+func TestKnownIssueEndToEndIDMissesALinkedDatedTransactionID(t *testing.T) {
+	requirePaidTwice(t, "both-declarations", "text pacs008-both plain duplicate > pacs008-end-to-end plain")
+}
+
 func TestKnownIssueSDKPaysAnotherSpellingOfADatedTransactionID(t *testing.T) {
 	requirePaidTwice(t, "dated-from-the-start", "uuid4 pacs008-txid compact settled > go-id lower")
 }

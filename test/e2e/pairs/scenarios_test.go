@@ -72,7 +72,11 @@ var scenarios = []scenario{
 	{name: "end-to-end-id-from-the-start", before: declareRules("--end-to-end-id", "unique"), hasUniqueEndToEndIDs: true,
 		excludes: func(p pair) bool { return !hasEndToEndID(p) }},
 	{name: "both-declarations", before: declareBothRules, hasUniqueEndToEndIDs: true, excludes: func(p pair) bool {
-		return isUnmatchedDatedID(p) || p.first.hasThreeIdentifiers() && p.second.isSDK || hasGeneratedID(p)
+		// An EndToEndId meets a TxId only by its key or in the details of a use, and a link or a withdrawal may have neither.
+		hidesTransactionID := p.first.role == roleTransactionID && (p.outcome == outcomeDuplicate ||
+			p.outcome == outcomeWithdrawn && p.first.hasThreeIdentifiers())
+		return isUnmatchedDatedID(p) || p.first.hasThreeIdentifiers() && p.second.isSDK || hasGeneratedID(p) ||
+			hidesTransactionID && p.second.role == roleEndToEndID
 	}},
 	{name: "both-declarations-concurrent", isConcurrent: true, before: declareBothRules, hasUniqueEndToEndIDs: true,
 		excludes: func(p pair) bool {
