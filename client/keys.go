@@ -77,15 +77,18 @@ func newPaymentKey(config Config) (*paymentKey, error) {
 	return &paymentKey{signer: config.KeySigner, publicKey: PublicKey(publicKey)}, nil
 }
 
-// startSignature runs signBatch on a goroutine. Unless it returns an error, it calls onResult once, by expiresAt. It
-// fails while a signature that has timed out has not returned.
+// minSignatureTimeout keeps a working KeySigner from counting as hung, which would fail every queued operation.
+const minSignatureTimeout = time.Second
+
+// startSignature runs signBatch on a goroutine. Unless it returns an error, it calls onResult once, by expiresAt or after
+// minSignatureTimeout. It fails while a signature that has timed out has not returned.
 func (k *paymentKey) startSignature(
 	signBatch func() (*Batch, error), expiresAt time.Time, onResult func(*Batch, error),
 ) error {
 	if k.isSigning.Swap(true) {
 		return signingError{errors.New("it has not answered an earlier request, which has timed out")}
 	}
-	timer := time.AfterFunc(time.Until(expiresAt), func() {
+	timer := time.AfterFunc(max(time.Until(expiresAt), minSignatureTimeout), func() {
 		onResult(nil, signingError{errors.New("it did not answer within the operation's timeout")})
 	})
 	go func() {
