@@ -81,6 +81,10 @@ func TestDeploymentGuide(t *testing.T) {
 		run("profile create ./%s.toml --genesis ./acme/genesis.json --signer %[1]s --key ./%[1]s.key --endpoint "+
 			"https://%s", name, endpoint)
 	}
+	devnettest.WaitUntil(t, "the first validator listens", func() bool {
+		connection, err := net.Dial("tcp", endpoint)
+		return err == nil && connection.Close() == nil
+	})
 	run("account open --profile ./acme.toml acme/main EUR")
 	_, plaintextErr := devnettest.RunCommand(t, "account", "show", "acme/main", "--genesis",
 		filepath.Join(root, "acme", "genesis.json"), "--endpoint", endpoint, "--timeout", "1s")
