@@ -139,8 +139,7 @@ func TestAdministratorReadsTheHistoryFromTheRemovedValidator(t *testing.T) {
 			governance.Action{
 				Kind: governance.AppointAdministrator, Name: removed.Name, PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
 			})
-		lastHeight := f.commitEmptyBlocks(60)
-		f.PruneWithHistory(lastHeight - 10)
+		f.PruneWithHistory(f.commitEmptyBlocks(60) - 10)
 		removed.IsNotReady.Store(true) // As after a restart.
 		removed.ReportsRemoval.Store(true)
 		config := f.GetClientConfig(0)
@@ -150,15 +149,23 @@ func TestAdministratorReadsTheHistoryFromTheRemovedValidator(t *testing.T) {
 		require.NoError(t, err)
 		_, err = client.FirmReader{Client: administrator, Firm: removed.Name}.FindHistoryCommit(t.Context(), 5)
 		require.NoError(t, err)
-		_, removedHeight := removed.Store.GetRange()
-		startedAt := time.Now() // It is virtual.
-		require.NoError(t, client.FirmReader{Client: administrator, Firm: removed.Name}.ReadBlocks(t.Context(),
-			client.BlockRange{FromHeight: removedHeight + 1, ToHeight: lastHeight},
-			func(*client.CommittedBlock) error { return nil }))
-		require.Less(t, time.Since(startedAt), 5*time.Second)
 		f.Validators[1].Stop()
 		f.Validators[2].Stop()
-		_, err = administrator.GetBlock(t.Context(), removedHeight) // Its history lacks the blocks that it still has.
+		_, lastHeight := removed.Store.GetRange()
+		_, err = administrator.GetBlock(t.Context(), lastHeight) // Its history lacks the blocks that it still has.
 		require.NoError(t, err)
+	})
+}
+
+func TestHistoryOfARemovedFirmDoesNotWaitForAnEndpointWithoutItsBlocks(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, reader, lastHeight := startWithRemovedFirm(t)
+		f.appointAdministrator()
+		f.PruneWithHistory(lastHeight - 10)
+		f.Validators[1].Stop() // Like the removed validator, it refuses no block permanently.
+		startedAt := time.Now()
+		require.NoError(t, reader.ReadBlocks(t.Context(), client.BlockRange{FromHeight: lastHeight - 20, ToHeight: lastHeight},
+			func(*client.CommittedBlock) error { return nil }))
+		require.Less(t, time.Since(startedAt), 5*time.Second, "virtual time")
 	})
 }

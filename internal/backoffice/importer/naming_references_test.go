@@ -329,3 +329,15 @@ func TestFileSettlesAnEndToEndIDAndARepeatingTransactionIDWithOneText(t *testing
 		})
 	}
 }
+
+// Expected: the row stays cancelled.
+func TestKnownIssueFinalFailureBecomesAPossibleDuplicate(t *testing.T) {
+	runWithFixture(t, "may-repeat", func(f *fixture) {
+		f.declareRules(chain.TxIDMayRepeat)
+		f.passTime(time.Hour)
+		require.Equal(f.t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
+		require.Regexp(f.t, "^cancelled", f.importID("1"))
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		require.Equal(f.t, possibleDuplicateText, f.importID("1"))
+	})
+}

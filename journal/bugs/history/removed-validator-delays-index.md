@@ -7,4 +7,4 @@ Case `removed-validator-delays-index`, found before any release by an independen
 **Fix.** For a member that has no validator or sponsor, one round of the endpoints suffices if any has pruned the block. If the history lacks it, the reader waits as before.
 A permanent refusal by the removed validator would have ended the streams of one that is admitted again.
 
-**Test.** `TestAdministratorReadsTheHistoryFromTheRemovedValidator`.
+**Test.** `TestHistoryOfARemovedFirmDoesNotWaitForAnEndpointWithoutItsBlocks`.

@@ -19,6 +19,9 @@ A link, or a withdrawal without room, shows no `TxId`, which stays open (`TestKn
 | `unique-end-to-end-id-misses-spellings`, and the regression `withdrawn-end-to-end-id-pays` | Digits in upper case had no naming key, and only the ledger related the spellings of a dated `TxId` | An `EndToEndId` takes the key of its digits in lower case. The search finds another spelling of the same date |
 | `may-repeat-txid-refused-for-end-to-end-id` | One file had both forms of a key | The shared one is omitted. In a file of several chunks, that covers only the payments of one chunk |
 
+`final-failure-becomes-possible-duplicate`, of the same test, stays open (`TestKnownIssueFinalFailureBecomesAPossibleDuplicate`), and no fix was built. The search could ignore what follows a
+failure, but release 0.4.0 may have paid another spelling then, and the failure would be false.
+
 Under `may-repeat`, the cancel of an `EndToEndId` that stands alone looks like that of one beside a `TxId`. So an ID meets it only by the key of its text, which release 0.4.0 did not send.
 
 **Tests.** Those in `naming_references_test.go`, and the scenarios `both-declarations`, `both-declarations-concurrent` and `end-to-end-id-from-the-start` of the table of pairs.
