@@ -41,3 +41,23 @@ func TestOpenAdoptsTheRunsOfABuilderAndOfTheEarlierIndex(t *testing.T) {
 		x.requireHeight(generateKeys(height, 500), height+1)
 	}
 }
+
+// Each lookup probes the filter of every run. Expected: the installation merges the runs, as a growing index would have.
+func TestKnownIssueInstalledSnapshotLeavesSmallRunsUnmerged(t *testing.T) {
+	const runCount = 5
+	fs := disk.NewMemory()
+	x := newTestIndex(t, fs, 1)
+	require.NoError(t, fs.MakeDirectory("download"))
+	builder, log := x.NewBuilder("download"), x.log
+	for height := range uint64(runCount + 1) {
+		block := NewTable(0, maxRebuildRecords)
+		for _, key := range generateKeys(height, maxRebuildRecords) {
+			block.Add(&Record{Key: key, Position: chain.Position{Height: height + 1}})
+		}
+		log = log.Advance(0, x.limits).Append(0, block)
+		require.NoError(t, disk.ReplaceFile(fs, log.Active.Digest.String(), block.data))
+	}
+	require.NoError(t, builder.Extend(log, func(chain.Hash) bool { return true }, nil))
+	require.NoError(t, builder.Install(x.config.RunDirectory))
+	require.Len(t, builder.index.runs, runCount)
+}

@@ -1,6 +1,7 @@
 package latency
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -34,6 +35,33 @@ func TestKnownIssueOversizedBlocksStallTheChainWhenProcessorTimeIsShort(t *testi
 	options.CostFactor = 30
 	options.Scenario.Seed = 2
 	require.Greater(t, runAtDesignRate(t, options).MaxCommitGap, 5*time.Second)
+}
+
+// The processors have little time left beyond the load, and a firm's transfers keep their order. Expected: a transfer that
+// is submitted 4 s after the outage has its receipt within 30 s.
+func TestKnownIssueBacklogDelaysANewTransferWhenProcessorTimeIsShort(t *testing.T) {
+	var faults string
+	for _, fault := range []string{"1000,kill", "31000,start"} {
+		for firm := range 4 {
+			faults += fmt.Sprintf("%s,firm-%03d,\n", fault, firm)
+		}
+	}
+	options := newFaultOptions(t, 36*time.Second, faults)
+	options.CostFactor = 40
+	require.Greater(t, runUnsampled(t, options).Timeline[35].Uncovered.Max, 30*time.Second)
+}
+
+// At 35 times their cost, 4,000 transfers a second take the processor time of 140,000. Expected: a p99 of at most 2 s.
+func TestKnownIssueLatencyReachesSecondsNearTheHighestRate(t *testing.T) {
+	require.Greater(t, runUnsampled(t, newSlowProcessorOptions(t, 35)).Covered.P99, 2*time.Second)
+}
+
+// Expected: a p99 of at most 1 s, about twice the healthy one.
+func TestKnownIssueFaultyRelaysRaiseLatencyAboveASecond(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 10*time.Second)
+	options.Strategy = "steer"
+	options.FaultyCount = 7
+	require.Greater(t, runAtDesignRate(t, options).Covered.P99, time.Second)
 }
 
 // Expected: the blocks after a failed round drain the backlog, so no transfer waits much longer than the longest gap
