@@ -18,9 +18,6 @@ import (
 	"github.com/wickerline/wickerline/internal/sdk/submission"
 )
 
-// stallProbeTimeout covers a read barrier between continents, and a second one at another validator.
-const stallProbeTimeout = 1500 * time.Millisecond
-
 func (o *SubmitOptions) addIncompleteHistoryFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&o.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
 		"continue although the firm's index lacks blocks whose IDs have expired")
@@ -150,9 +147,6 @@ type idSearch struct {
 	session                  *firmindex.Session
 	acceptsIncompleteHistory bool
 	isIndexCurrent           bool
-	// toleratesStall means that the ledger has every ID and reference, and so stops a repeat itself. The index then needs
-	// only a recent block if no read barrier ends. A validator that is cut off serves such a block too.
-	toleratesStall bool
 	// lastID and lastUse are the argument and the result of the latest findLastUse.
 	lastID  string
 	lastUse history.IDUse
@@ -164,24 +158,10 @@ func (s *idSearch) getContext() context.Context {
 }
 
 func (s *idSearch) openIndex() (err error) {
-	if s.session.Index != nil {
-		return nil
+	if s.session.Index == nil {
+		s.isIndexCurrent, err = s.session.OpenForLookups()
 	}
-	if command := s.session.Command; s.toleratesStall && !s.canConfirmHeight() {
-		defer s.session.Deadline.StopTimer(command)()
-		defer command.SetContext(command.Context())
-		command.SetContext(s.getContext())
-	}
-	s.isIndexCurrent, err = s.session.OpenForLookups()
 	return err
-}
-
-// canConfirmHeight reports whether a read barrier ends within stallProbeTimeout.
-func (s *idSearch) canConfirmHeight() bool {
-	ctx, cancel := context.WithTimeout(s.session.Command.Context(), stallProbeTimeout)
-	defer cancel()
-	_, err := s.session.GetCommit(ctx, 0)
-	return err == nil
 }
 
 // tryOpenIndex is openIndex for a search that only adds rare spellings to the ledger's answer. It ends after

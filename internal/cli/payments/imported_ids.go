@@ -310,7 +310,6 @@ func (o *SubmitOptions) checkReferences(
 	if err := importer.FindMissingSecret(search.getContext(), session.Client, &references.scheme); err != nil {
 		return 0, err
 	}
-	search.toleratesStall = !hasHorizon && references.isLedgerComplete()
 	if references.needsIndex {
 		latest, err := session.GetCommit(search.getContext(), 0)
 		if err != nil {

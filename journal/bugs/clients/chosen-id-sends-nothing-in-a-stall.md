@@ -11,4 +11,9 @@ Once IDs have expired the barrier stays, as in 0.4.0: only the index then relate
 serves a recent block while the chain goes on. Under `unique-per-date`, only the index stops an ID that spells an imported `TxId`. So the barrier also stays after a
 declaration, and on a chain that began before protocol 5.
 
-**Tests.** `TestSearchForAChosenIDEndsInAStall`, `TestChosenIDNeedsACurrentIndexAfterADeclaration`.
+**It paid twice again** (`stale-index-pays-twice-with-default-rules`, found by the next such test). With default rules, only the index stops a UUID of version 1 whose digits were a `TxId`.
+
+**Undone.** A third exception would rest on the same guess, that the ledger relates every spelling. The command waits for the barrier again, and sends once the chain resumes within its timeout.
+That costs little, since nothing settles in a stall.
+
+**Tests.** `TestKnownIssueCommandWithAChosenIDSendsNothingInAStall`, `TestChosenIDNeedsACurrentIndexAfterADeclaration`.
