@@ -31,21 +31,21 @@ One fix was undone: a new node no longer learns a fork's resolution from its pee
 
 The earlier case `receipt-file-overlap` also showed that `transfer --id` no longer sends its batch in a stall, which 0.4.0 did. That is [fixed](../../bugs/clients/chosen-id-sends-nothing-in-a-stall.md).
 
-## Open cases, and their tests
+## Later tests
 
-Each test has the prefix `TestKnownIssue`.
+| Code | Part | Finds | Lost data, double payments or false final answers | Caused by a fix since 0.4.0 |
+|---|---|---|---|---|
+| 05595bf4 | Clients and the gateway | 7 | 4 | |
+| 05595bf4 | The operator's tools and disks | 3 | 2 | |
+| 05595bf4 | Slow links | 5 | | 5, in the new code for slow sites |
+| Fixes at the limits | Signers, volumes and the status page | 2 | | 2, both incomplete |
+| The same | The gateway, holds and removed firms | 3 | 2 | 2 |
+| The same | Protocol 6 and declarations | 6 | 4 | 3 |
+| The same | Slow sites and the SDK's signing | 2 | | 1 |
+| Fixes of those finds | Declarations and `--id` | 5 | 4 | 3 |
 
-| Case | Test |
-|---|---|
-| `rate-limited-site-gets-no-receipts` | `SiteThatLosesOnlyBandwidthGetsLateReceipts` |
-| `crawling-site-starves-at-two-second-blocks` | `CrawlingSiteStarvesAtABlockIntervalOfTwoSeconds` |
-| `private-payments-stop-in-crawling-site`, `transfer-command-fails-in-crawling-site` | `PrivatePaymentsStopAtAForwardingValidator`, which does not run the command |
-| `default-volume-below-stated-rate` | `DefaultVolumeIsBelowTheDesignRateOfInstantPayments` |
-| `payee-over-volume-loses-every-hold` | `PayeeSpendsItsVolumeOnTheAcceptOfAnExpiredHold` |
-| `gateway-hides-exhausted-volume` | `GatewayHidesAnExhaustedVolume` |
-| `unknown-return-blocks-instance` | `SearchDecodesEveryPaymentWithACommonReference` |
-| `open-holds-exhaust-statement-memory` | `StatementKeepsEveryOpenHoldInMemory` |
-| `json-request-exceeds-memory-budget` | `RequestOfEmptyElementsExceedsItsMemoryReservation` |
+Every double payment needed a declaration or a `TxId` with a UUID's digits. Each test of the declarations found another pair of references, so that part is not
+settled: the relation between references is still a list of cases. [docs/known-issues.md](../../../docs/known-issues.md) has what stays open.
 
 ## Cases that another fix ended
 
