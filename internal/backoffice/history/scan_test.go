@@ -170,3 +170,32 @@ func TestStatementKeepsNoHoldAndNoLockAndEndsWithItsContext(t *testing.T) {
 		require.Equal(t, holdCount-10, readCount)
 	})
 }
+
+// The holds have expired before the period ends, so the statement lists none. Expected: they add no reads.
+func TestKnownIssueStatementReadsEveryHoldOfItsPeriod(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		index := f.openIndex()
+		countReads := func(holdCount int) int {
+			holds := make([]client.Operation, holdCount)
+			for offset := range holds {
+				holds[offset] = client.NewHold(otherAccount, mainAccount, 1, "EUR", time.Minute)
+			}
+			f.commit(1, holds...)
+			time.Sleep(time.Hour)
+			f.CommitBlock()
+			f.CommitBlock()
+			f.catchUp(index)
+			storage := &countingStorage{Storage: index.file}
+			var err error
+			index.tree, err = btree.Open(storage)
+			require.NoError(t, err)
+			statement, err := index.BuildStatement(t.Context(), mainAccount, Period{})
+			require.NoError(t, err)
+			require.Zero(t, statement.IncomingHolds.Count)
+			return storage.readCount
+		}
+		baseline := countReads(200)
+		require.Greater(t, countReads(2000), 2*baseline)
+	})
+}

@@ -341,3 +341,53 @@ func TestKnownIssueFinalFailureBecomesAPossibleDuplicate(t *testing.T) {
 		require.Equal(f.t, possibleDuplicateText, f.importID("1"))
 	})
 }
+
+// Release 0.4.0 sent no key of the EndToEndId's text. Expected: cancelled, as after a withdrawal by this release.
+func TestKnownIssueIDPaysAfterRelease040WithdrewItsEndToEndID(t *testing.T) {
+	runWithFixture(t, "may-repeat", func(f *fixture) {
+		f.declareRules(chain.TxIDMayRepeat | chain.EndToEndIDIsUnique)
+		f.passTime(time.Hour)
+		message := f.buildNamedForm(namedForm{endToEndID: "inv-1"})
+		original := f.prepareText(message)[0]
+		cancel := buildPlainCancel(original.ID, original.CreatedAtMs)
+		cancel.Keys[0] = original.Keys[0]
+		require.Equal(f.t, chain.OutcomeCancelled, f.commitOperation(0, cancel).Outcome)
+		require.Regexp(f.t, "^cancelled", f.importText(message))
+		require.Equal(f.t, "settled", f.importID("inv-1"))
+	})
+}
+
+// Expected: both payments settle, as they do within one chunk.
+func TestKnownIssueEndToEndIDExcludesATransactionIDOfAnotherChunk(t *testing.T) {
+	runWithFixture(t, "may-repeat", func(f *fixture) {
+		f.declareRules(chain.TxIDMayRepeat | chain.EndToEndIDIsUnique)
+		f.passTime(time.Hour)
+		transactions := make([]string, chunkSize, chunkSize+1)
+		for index := range transactions {
+			transactions[index] = strings.Replace(buildTransaction("", ""), "customer-a", fmt.Sprint(index+1), 1)
+		}
+		transactions = append(transactions, buildTransaction(transactionID, ""))
+		outcomes := f.importText(buildMessage("FIToFICstmrCdtTrf", f.GetTime(), transactions...))
+		require.Equal(f.t, chunkSize, strings.Count(outcomes, "settled"))
+		require.Equal(f.t, 1, strings.Count(outcomes, possibleDuplicateText))
+	})
+}
+
+// The withdrawn TxId is the digits of a UUID in upper case. Expected: each second form is cancelled.
+func TestKnownIssueWithdrawnDatedTransactionIDPaysInAnotherForm(t *testing.T) {
+	upper := strings.ToUpper(uetrDigits)
+	for _, second := range []namedForm{
+		{name: "EndToEndId", endToEndID: upper},
+		{name: "EndToEndId in lower case", endToEndID: uetrDigits},
+		{name: "TxId in lower case", endToEndID: "b", otherReferences: "<TxId>" + uetrDigits + "</TxId>"},
+	} {
+		runWithFixture(t, second.name, func(f *fixture) {
+			f.declareRules(chain.TxIDIsUniquePerDate | chain.EndToEndIDIsUnique)
+			f.passTime(time.Hour)
+			first := f.buildDatedPayment("<TxId>"+upper+"</TxId>", 0)
+			require.NoError(f.t, f.withdrawPrepared(f.prepareText(first)))
+			require.Regexp(f.t, "^cancelled", f.importText(first))
+			require.Equal(f.t, "settled", f.importText(f.buildNamedForm(second)))
+		})
+	}
+}

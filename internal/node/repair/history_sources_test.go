@@ -130,3 +130,20 @@ func TestKnownIssueHistoryGapBeforeTheMountainRangeIsNotFilled(t *testing.T) {
 		require.Equal(t, []blocklog.Gap{{First: 20, Last: 249}}, history.GetStatus(f.blocks).Gaps)
 	})
 }
+
+// The service starts once the snapshot is installed. Expected: no gap, since the peers had every block at the return.
+func TestKnownIssueBlocksPrunedDuringTheSnapshotDownloadAreLost(t *testing.T) {
+	runWithFixture(t, returnHeight, 0, func(f *fixture) {
+		const firstUnsavedHeight = 10
+		o := &outage{f, time.Now(), 1}
+		history := f.addHistory(firstUnsavedHeight, firmhistory.Options{})
+		f.peers = map[string]func(*response) bool{}
+		o.addPeers("remote", 3, 0, o.listRetainedRanges)
+		time.Sleep(30 * outageBlockInterval)
+		f.runFor(20 * time.Minute)
+		gaps := history.GetStatus(f.blocks).Gaps
+		require.Len(t, gaps, 1)
+		require.EqualValues(t, firstUnsavedHeight, gaps[0].First)
+		require.InDelta(t, 30, gaps[0].Last, 10)
+	})
+}

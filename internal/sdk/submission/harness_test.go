@@ -341,7 +341,7 @@ func (n *fakeNetwork) serveRequest(s *fakeSession, request Request) {
 	_, isCommitted := n.committedAt[id]
 	if _, isPending := n.mempool[id]; !isPending && !isCommitted && !v.isCutOff && !v.isDropped(request.Batch) {
 		if n.volume != nil && !n.volume.tryCharge(request.Batch) {
-			n.writeResponse(s, Response{Refusals: []Refusal{{id, RefusalAtVolume, errAtVolume}}})
+			n.writeResponse(s, Response{Refusals: []Refusal{{id, n.volume.refusalKind, errAtVolume}}})
 			return
 		}
 		n.mempool[id] = n.now

@@ -17,6 +17,7 @@ const holdLifetime = 10 * time.Second
 // fakeVolume is a member's volume bucket, with the ledger's rule of admission. It refills when a block commits.
 type fakeVolume struct {
 	bytesPerSecond, level int64
+	refusalKind           RefusalKind
 }
 
 func (v *fakeVolume) tryCharge(batch *chain.Batch) bool {
@@ -38,7 +39,7 @@ type volumeLoad struct {
 
 func newVolumeLoad(t *testing.T, bytesPerSecond int64) *volumeLoad {
 	n := newFakeNetwork(t, 4, 1)
-	n.volume = &fakeVolume{bytesPerSecond: bytesPerSecond}
+	n.volume = &fakeVolume{bytesPerSecond: bytesPerSecond, refusalKind: RefusalAtVolume}
 	return &volumeLoad{fakeNetwork: n}
 }
 
@@ -114,6 +115,13 @@ func (l *volumeLoad) countTimelyReceipts(maxLatency time.Duration) (count int) {
 	return count
 }
 
+func (l *volumeLoad) countFailedCalls() (count int) {
+	for _, failure := range l.failures {
+		count += len(failure.Tokens)
+	}
+	return count
+}
+
 func TestMemberAboveItsVolumeGetsWhatItCanAffordAndPromptRefusals(t *testing.T) {
 	for _, c := range []struct {
 		kind                       chain.Kind
@@ -138,11 +146,7 @@ func TestMemberAboveItsVolumeGetsWhatItCanAffordAndPromptRefusals(t *testing.T) 
 					l.resetCounts()
 					l.offerLoad(rates, duration)
 					receiptShare := float64(l.countTimelyReceipts(c.maxLatency)) / (affordableRate * duration.Seconds())
-					lateCount := 0
-					for _, failure := range l.failures {
-						lateCount += len(failure.Tokens)
-					}
-					promptShare := float64(l.refusedCount) / float64(max(1, l.refusedCount+lateCount))
+					promptShare := float64(l.refusedCount) / float64(max(1, l.refusedCount+l.countFailedCalls()))
 					t.Logf("%s: receipts for %.2f of the volume, %.2f of the refusals at once", name, receiptShare, promptShare)
 					require.GreaterOrEqual(t, receiptShare, 0.8)
 					require.GreaterOrEqual(t, promptShare, 0.8)
@@ -213,6 +217,29 @@ func TestFalseClaimOfAnExhaustedVolumeRefusesNothing(t *testing.T) {
 	}
 	l.finishLoad()
 	require.Zero(t, l.refusedCount)
+}
+
+// Expected: the calls for which the volume cannot pay in time are refused at once, as they are later in the overload.
+func TestKnownIssueFirstCallsAboveTheVolumeAreDroppedLate(t *testing.T) {
+	l := newVolumeLoad(t, 16<<10)
+	l.contextTimeout = 10 * time.Second
+	rate := 20 * l.computeAffordableRate(chain.KindTransfer)
+	l.offerLoad(map[chain.Kind]float64{chain.KindTransfer: rate}, 2*time.Second)
+	require.Zero(t, l.refusedCount)
+	l.runFor(2 * l.contextTimeout)
+	require.Greater(t, l.countFailedCalls(), int(rate))
+}
+
+// The load quota causes RefusalOverloaded. Expected: most calls are refused at once, as at the volume.
+func TestKnownIssueCallsAboveTheLoadQuotaAreNotRefused(t *testing.T) {
+	l := newVolumeLoad(t, 16<<10)
+	l.volume.refusalKind = RefusalOverloaded
+	l.contextTimeout = 10 * time.Second
+	rate := 5 * l.computeAffordableRate(chain.KindTransfer)
+	l.offerLoad(map[chain.Kind]float64{chain.KindTransfer: rate}, 3*l.contextTimeout)
+	l.runFor(l.contextTimeout)
+	require.Zero(t, l.refusedCount)
+	require.Less(t, l.countTimelyReceipts(l.contextTimeout), l.operationCount/4)
 }
 
 var errAtVolume = errors.New("firm is at its quota volume")

@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -223,4 +224,24 @@ func TestFewerLargeBlocksWaitForTheDisk(t *testing.T) {
 		require.NoError(t, f.log.AppendDecision(f.View.Now, decision))
 	}
 	require.False(t, f.log.HasCapacity())
+}
+
+// A sync covers only the blocks that precede its start, while the chain commits 40 blocks during each.
+// Expected: the validator appends all 40, and not 32.
+func TestKnownIssueCatchUpFallsBehindWithManyBlocksPerSync(t *testing.T) {
+	const syncCount, blocksPerSync = 8, 40
+	f := newFixture(t)
+	blocks := f.BuildChain(make([]*chain.Batch, syncCount*blocksPerSync)...)
+	var completeSync func(component.View)
+	f.Env.RunAsync = func(job func() func(component.View)) { completeSync = job() }
+	for index := range syncCount {
+		for f.log.HasCapacity() && f.log.GetTip().Height < uint64((index+1)*blocksPerSync) {
+			f.decideBlocks(blocks[f.log.GetTip().Height])
+		}
+		completeSync(f.View)
+		for range maxBacklogBlocks {
+			f.log.ApplyNextBlock()
+		}
+	}
+	require.InDelta(t, syncCount*32, f.log.GetTip().Height, 8)
 }
