@@ -36,6 +36,8 @@ type config struct {
 	// peerProtocol, if not 0, is the one that every connection has negotiated, and remotePeerProtocol that of the
 	// connections between sites.
 	peerProtocol, remotePeerProtocol uint32
+	// earlierReleaseFirms is LatencyOptions.EarlierReleaseFirms.
+	earlierReleaseFirms []int
 	// syncDelay is the longest normal duration of a background job, such as a sync.
 	syncDelay time.Duration
 	// behaviors has the Byzantine firms, by index.

@@ -60,6 +60,8 @@ type LatencyOptions struct {
 	MinBlockInterval               time.Duration
 	// MaxBlockBytes is that genesis parameter, or 0 for the default.
 	MaxBlockBytes int
+	// EarlierReleaseFirms negotiate the peer protocol of release 0.4.0 on all their connections.
+	EarlierReleaseFirms []int
 	// VotePathCount is consensus.vote_paths of every validator, or 0 for the default.
 	VotePathCount int
 	Trace         io.Writer
@@ -183,6 +185,7 @@ func (o LatencyOptions) loadWorkload(network workload.Network) (*workload.Worklo
 
 func (o LatencyOptions) buildConfig(w *workload.Workload) config {
 	c := newConfig(o.Scenario.Seed, o.ValidatorCount, len(o.Topology.Sites))
+	c.earlierReleaseFirms = o.EarlierReleaseFirms
 	c.costFactor, c.diskAuditRate, c.accounts, c.trace = o.CostFactor, 0, w.Accounts, o.Trace
 	c.measuresCPU = o.MeasuresCPU
 	c.options.Relay.VotePathCount = o.VotePathCount

@@ -116,13 +116,14 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 
 // areDeclarationsUnsupported reports whether the other sites run a release without wire.SlowLinks. It answers no
 // bandwidth probe, so nothing would end a declaration. Faulty members cannot simulate that with under a third of stake.
+// A member without a connection counts as supporting, since slow links end connections.
 func (s *SlowLinks) areDeclarationsUnsupported() bool {
 	t := s.table
 	var supportingStake, otherStake uint64
 	for index, p := range t.members {
 		switch {
-		case p == nil || !t.IsRemote(p):
-		case p.Protocol >= wire.SlowLinksPeerProtocol:
+		case t.epoch.GetSiteIndex(index) == t.site:
+		case p == nil || p.Protocol >= wire.SlowLinksPeerProtocol:
 			supportingStake += t.epoch.Validators[index].Stake
 		default:
 			otherStake += t.epoch.Validators[index].Stake
