@@ -71,3 +71,12 @@ func TestKnownIssueShortQueuesLeaveTheLinksOfANeededSiteIdle(t *testing.T) {
 		return operationCount / (healSecond - onsetSecond)
 	}), 500)
 }
+
+// The site has two machines. Expected: no receipt takes over 5 s once the onset is 12 s past.
+func TestKnownIssueShortQueuesDelayTheReceiptsOfABypassedSite(t *testing.T) {
+	const checkedSecond = 13
+	options := newFaultOptions(t, 26*time.Second, "1000,rate,eu-west,1\n25000,heal,eu-west,\n")
+	options.SampleRate = 50
+	options.Topology.MachineQueuePackets = 4
+	require.Greater(t, runOneSeed(t, options).Timeline[checkedSecond].Uncovered.Max, 5*time.Second)
+}
