@@ -93,6 +93,19 @@ func TestRestartRebuildsDestroyedRecordsFromTheirBlocks(t *testing.T) {
 	}
 }
 
+// Expected: the restart rebuilds the segment, as it does one of the full size.
+func TestKnownIssueTruncatedSegmentIsNotRebuiltAtTheStart(t *testing.T) {
+	s := newSealedSegment(t)
+	s.options.ReadBlock = s.readCommittedBlock
+	require.NoError(t, disk.ReplaceFile(s.fs, getPartPath(s.part.Digest), s.intact[:10*idindex.RecordBytes]))
+	s.restart()
+	require.Error(t, s.executeRetries())
+	opened, err := Open(s.fs, s.genesis, s.chainID, s.options)
+	require.NoError(t, err)
+	require.Zero(t, opened.GetHeight())
+	require.NoError(t, opened.Close())
+}
+
 // Expected: every record is rebuilt. That of a leg depends on the state before its block.
 func TestKnownIssueDestroyedRecordOfALegIsNotRebuilt(t *testing.T) {
 	h := newHarness(t, disk.NewMemory(), ledgertest.NewGenesis(testFirmCount, 8), Options{})

@@ -33,18 +33,16 @@ func (h peerHandler) HandleFrame(peer string, frame []byte) {
 func (n *node) newRepairService() *repair.Service {
 	storage := n.home.Config.Storage
 	return repair.New(repair.Config{
-		ChainID:   n.home.ChainID,
-		Genesis:   n.home.Genesis,
-		Verifier:  n.verifier,
-		Logger:    n.log,
-		IsArchive: storage.Archive,
-		ListPeers: func() []string { return n.mesh.ListServicePeers() },
-		IsNearby:  n.isInLocalSite,
-		Send:      func(peer string, frame []byte) { n.mesh.Send(peer, transport.LaneBulk, frame) },
-		GetOldestTimeMs: func() int64 {
-			state, tipTimeMs := n.loop.replica.GetLedger(), n.loop.getStatus().BlockTimeMs
-			return commitlog.ComputeOldestTimeMs(state, tipTimeMs, time.Now().UnixMilli(), storage.BlockRetention.Duration)
-		},
+		ChainID:              n.home.ChainID,
+		Genesis:              n.home.Genesis,
+		Verifier:             n.verifier,
+		Logger:               n.log,
+		IsArchive:            storage.Archive,
+		ListPeers:            func() []string { return n.mesh.ListServicePeers() },
+		IsNearby:             n.isInLocalSite,
+		Send:                 func(peer string, frame []byte) { n.mesh.Send(peer, transport.LaneBulk, frame) },
+		GetOldestTimeMs:      func() int64 { return n.computeOldestTimeMs(storage.BlockRetention.Duration) },
+		GetPeersOldestTimeMs: func() int64 { return n.computeOldestTimeMs(0) },
 		ExtendRetention: func(oldestTimeMs int64) (int64, bool) {
 			nowMs := min(n.loop.getStatus().BlockTimeMs, time.Now().UnixMilli())
 			return commitlog.ExtendRetention(n.loop.replica.GetStore(), oldestTimeMs, nowMs)
@@ -65,4 +63,9 @@ func (n *node) isInLocalSite(peer string) bool {
 	localIndex, isMember := epoch.FindValidator(n.home.Config.Name)
 	peerIndex, isPeerMember := epoch.FindValidator(peer)
 	return isMember && isPeerMember && epoch.Validators[localIndex].Site == epoch.Validators[peerIndex].Site
+}
+
+func (n *node) computeOldestTimeMs(blockRetention time.Duration) int64 {
+	state, tipTimeMs := n.loop.replica.GetLedger(), n.loop.getStatus().BlockTimeMs
+	return commitlog.ComputeOldestTimeMs(state, tipTimeMs, time.Now().UnixMilli(), blockRetention)
 }

@@ -81,7 +81,8 @@ func (s *Service) fillHistory(
 			return count, false
 		}
 		// The backfill descends, and reaches the newer half of the retention before the peers prune it.
-		isRecent := chunks[0].First > f.last.Height && f.last.TimeMs > (s.config.GetOldestTimeMs()+time.Now().UnixMilli())/2
+		isRecent := chunks[0].First > f.last.Height &&
+			f.last.TimeMs > (s.config.GetPeersOldestTimeMs()+time.Now().UnixMilli())/2
 		if count > 0 && (isRecent || chunks[0].source.keepsExpiredBlocks) {
 			return count, false
 		} else if isRecent && isBackfilling {
@@ -200,7 +201,7 @@ func (s *Service) downloadChunks(ctx context.Context, chunks []historyChunk, epo
 // removes whole segments, so every peer has some younger expired blocks.
 func (s *Service) isLongExpired(timeMs int64) bool {
 	precedesStart := func(startMs int64) bool { return timeMs < startMs-(time.Now().UnixMilli()-startMs)/4 }
-	oldestTimeMs := s.config.GetOldestTimeMs()
+	oldestTimeMs := s.config.GetPeersOldestTimeMs()
 	if !precedesStart(oldestTimeMs) {
 		return false
 	}

@@ -34,6 +34,7 @@ func runOutage(t *testing.T, firstUnsavedHeight, firstRetainedHeight uint64, add
 	runWithBlockTimes(t, returnHeight, 0, getTimeMs, func(f *fixture) {
 		o := &outage{f, time.Now(), firstRetainedHeight}
 		f.service.config.GetOldestTimeMs = func() int64 { return getTimeMs(firstRetainedHeight) }
+		f.service.config.GetPeersOldestTimeMs = f.service.config.GetOldestTimeMs
 		f.service.config.IsNearby = func(peer string) bool { return peer[0] == 'n' }
 		f.service.history.chunkBytes = 1 // As with the largest blocks, a chunk and a response have one.
 		history := f.addHistory(firstUnsavedHeight, firmhistory.Options{})
@@ -75,6 +76,13 @@ func TestHistoryStaysAheadOfPruningBesideNeighborsThatReturnFromTheSameOutage(t 
 
 func TestHistoryStaysAheadOfPruningThatIsFasterThanAnyOnePeer(t *testing.T) {
 	runOutage(t, 60, 1, func(o *outage) { o.addPeers("remote", 8, 3*outageBlockInterval/2, o.listRetainedRanges) })
+}
+
+func TestHistoryStaysAheadOfPeersThatKeepFewerBlocksThanTheValidator(t *testing.T) {
+	runOutage(t, 60, 1, func(o *outage) {
+		o.service.config.GetOldestTimeMs = func() int64 { return time.Now().Add(-time.Hour).UnixMilli() }
+		o.addPeers("remote", 8, 3*outageBlockInterval/2, o.listRetainedRanges)
+	})
 }
 
 func TestBlocksOfAnArchiveWaitForThoseThatPeersPrune(t *testing.T) {

@@ -55,7 +55,9 @@ type Config struct {
 	Send      func(peer string, frame []byte)
 	// GetOldestTimeMs returns the time of the oldest block that pruning would keep, if the log had no pause.
 	GetOldestTimeMs func() int64
-	// ExtendRetention lowers that time by the pauses between the stored blocks, which costs tens of reads.
+	// GetPeersOldestTimeMs is that time by the ID retention alone, since a peer need not keep more.
+	GetPeersOldestTimeMs func() int64
+	// ExtendRetention lowers such a time by the pauses between the stored blocks, which costs tens of reads.
 	ExtendRetention func(oldestTimeMs int64) (extendedTimeMs int64, isKnown bool)
 	// IsArchive continues the backfill beyond that time, as far as peers have blocks.
 	IsArchive bool

@@ -117,12 +117,13 @@ func runWithBlockTimes(
 			Logger: slog.New(
 				slog.DiscardHandler,
 			),
-			Send:             f.answerRequest,
-			GetOldestTimeMs:  func() int64 { return oldestTimeMs },
-			ExtendRetention:  func(timeMs int64) (int64, bool) { return timeMs, true },
-			ListPeers:        func() []string { return slices.Collect(maps.Keys(f.peers)) },
-			IsNearby:         func(peer string) bool { return peer != "honest" },
-			GetMountainRange: f.backfillMountainRange,
+			Send:                 f.answerRequest,
+			GetOldestTimeMs:      func() int64 { return oldestTimeMs },
+			GetPeersOldestTimeMs: func() int64 { return oldestTimeMs },
+			ExtendRetention:      func(timeMs int64) (int64, bool) { return timeMs, true },
+			ListPeers:            func() []string { return slices.Collect(maps.Keys(f.peers)) },
+			IsNearby:             func(peer string) bool { return peer != "honest" },
+			GetMountainRange:     f.backfillMountainRange,
 		})
 		f.source, f.blocks = f.openStore(
 			disk.NewMemory(),
