@@ -30,3 +30,5 @@ Counting only the trials that a validator has started itself was rejected by rea
 ## Test
 
 `TestSiteInAPartlyUpgradedNetworkReturnsAfterALossOfBandwidth`.
+
+**Lead, not followed.** With queues of four packets and 8 times the processor cost, simulated sites needed 19 to 45 s to return in three runs before this fix, without any flapping.
