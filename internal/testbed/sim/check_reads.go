@@ -21,13 +21,14 @@ type barrierRead struct {
 func (c *cluster) startRead(m *machine) *barrierRead { return c.startReadAs("", m) }
 
 func (c *cluster) startReadAs(signer string, m *machine) *barrierRead {
-	var nonce chain.Hash
 	c.coverage["reads"]++
-	binary.BigEndian.PutUint64(nonce[:], uint64(c.coverage["reads"]))
+	// A mutated frame must not turn a nonce into that of a later read.
+	nonce := chain.ComputeHash("read nonce", binary.BigEndian.AppendUint64(nil, uint64(c.coverage["reads"])))
 	p := m.process
 	read := new(barrierRead)
 	startedAt := c.now
 	committedHeight := c.history.getHeight()
+	c.writeTrace("%s starts a read with nonce %.16s", m, nonce)
 	checkResult := func(result readbarrier.Result) {
 		*read = barrierRead{&result, c.now - startedAt}
 		if result.Err != nil || !p.isAlive() {
