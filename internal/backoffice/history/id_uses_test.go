@@ -46,6 +46,9 @@ func TestIndexOfAnEarlierReleaseGetsItsFoldedKeysBeforeASearch(t *testing.T) {
 		pending.batch.Delete(appendCursor(buildUsePrefix(key), uses[0].Cursor))
 		pending.state.HasFoldedUses, pending.state.AreUsesFolded = false, false
 		require.NoError(t, pending.commit())
+		uses, err = index.FindUses(key)
+		require.NoError(t, err)
+		require.Empty(t, uses)
 
 		require.NoError(t, index.PrepareLookups())
 		uses, err = index.FindUses(key)

@@ -17,3 +17,14 @@ The same with `--validators 120 --duration 15s` and 9785fc61 gave a p99 of 661, 
 
 The medians of the 24 validators' p99 and CPU lie within the range of 0.4.0's own runs. These runs are too short to include a pass of the history, which comes every two hours.
 The [costs of imports](../clients/spellings-of-a-reference.md) were measured on a busy machine only.
+
+## The fixes at the limits
+
+Commits 05595bf4 and c66c8383 ran alternately on an otherwise idle 32-core machine, four times each.
+
+| Run | Before | After |
+|---|---|---|
+| `bench --validators 24 --topology reference --rate 4000 --duration 20s`: p99, ms | 503, 497, 512, 507 | 502, 502, 497, 509 |
+| `BenchmarkImportPacs008` with the raised quota: payments/s | 21,995, 20,312, 22,223, 21,246 | 20,907, 20,082, 19,953, 20,283 |
+
+The import is about 7% slower between medians, which was not traced.

@@ -42,6 +42,7 @@ The earlier case `receipt-file-overlap` also showed that `transfer --id` no long
 | The same | The gateway, holds and removed firms | 3 | 2 | 2 |
 | The same | Protocol 6 and declarations | 6 | 4 | 3 |
 | The same | Slow sites and the SDK's signing | 2 | | 1 |
+| The same | Overload, the history's filler and ID records | 2 | 1 | 2, both incomplete |
 | Fixes of those finds | Declarations and `--id` | 5 | 4 | 3 |
 
 Every double payment needed a declaration or a `TxId` with a UUID's digits. Each test of the declarations found another pair of references, so that part is not
