@@ -18,7 +18,7 @@ import (
 // Expected: no error, if the chain is really stalled. A validator that is cut off must still give one.
 func TestKnownIssueCommandWithAChosenIDSendsNothingInAStall(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		require.Error(t, checkChosenIDWithoutAQuorum(t, apitest.Start(t, apitest.Options{})))
+		require.Error(t, checkChosenIDWithoutAQuorum(t, apitest.Start(t, apitest.Options{}), 1))
 	})
 }
 
@@ -31,15 +31,21 @@ func TestChosenIDNeedsACurrentIndexAfterADeclaration(t *testing.T) {
 		declaration, err := chain.BuildDeclaration(client.GenerateID(createdAtMs), createdAtMs, chain.TxIDIsUniquePerDate)
 		require.NoError(t, err)
 		require.True(t, network.CommitBlock(network.SignBatch(0, declaration)).Results[0].IsApplied())
-		require.Error(t, checkChosenIDWithoutAQuorum(t, network))
+		require.Error(t, checkChosenIDWithoutAQuorum(t, network, 1))
 	})
 }
 
-func checkChosenIDWithoutAQuorum(t *testing.T, network *apitest.Network) error {
+func TestDenialsOfSeveralValidatorsWithoutAQuorumSendNothing(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		require.Error(t, checkChosenIDWithoutAQuorum(t, apitest.Start(t, apitest.Options{}), 2))
+	})
+}
+
+func checkChosenIDWithoutAQuorum(t *testing.T, network *apitest.Network, endpointCount int) error {
 	network.CommitBlock()
 	network.HasNoQuorum.Store(true)
 	config := network.GetClientConfig(0)
-	config.Endpoints, config.DisableFallback = config.Endpoints[:1], true // One validator's denial needs the index.
+	config.Endpoints, config.DisableFallback = config.Endpoints[:endpointCount], true
 	sdk := apitest.NewClient(t, config)
 	session := &connection.Session{
 		Client: sdk, Verifier: config.Verifier, Genesis: network.Genesis, Keyring: sdk.GetKeyring(),

@@ -321,7 +321,8 @@ func (o *SubmitOptions) checkReferences(
 	for index := range payments {
 		ids[index] = payments[index].ID
 	}
-	ledgerUses, err := references.fetchUses(search.getContext(), ids...)
+	// Validators that are cut off agree on a stale denial, so this read needs the barrier.
+	ledgerUses, err := references.fetchUses(search.session.Command.Context(), ids...)
 	if err != nil {
 		return 0, fmt.Errorf("search the ledger for earlier uses: %w", err)
 	}

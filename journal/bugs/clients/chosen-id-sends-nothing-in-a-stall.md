@@ -16,4 +16,8 @@ declaration, and on a chain that began before protocol 5.
 **Undone.** A third exception would rest on the same guess, that the ledger relates every spelling. The command waits for the barrier again, and sends once the chain resumes within its timeout.
 That costs little, since nothing settles in a stall.
 
-**Tests.** `TestKnownIssueCommandWithAChosenIDSendsNothingInAStall`, `TestChosenIDNeedsACurrentIndexAfterADeclaration`.
+**With two endpoints it still paid twice** (`cut-off-site-pays-twice`, found by an independent test of the undoing, by a model; also in release 0.4.0). The search of the ledger accepted
+recent state, so two validators that were cut off together confirmed a stale denial, and the index was optional. That search now has the read barrier too, which costs each
+command with `--id` a round trip among the validators.
+
+**Tests.** `TestDenialsOfSeveralValidatorsWithoutAQuorumSendNothing`, `TestKnownIssueCommandWithAChosenIDSendsNothingInAStall`, `TestChosenIDNeedsACurrentIndexAfterADeclaration`.
