@@ -25,6 +25,9 @@ func (m *Model) executeWithdraw(batch *chain.Batch, withdraw chain.Operation, po
 	repeatRecord := func(record Record, kind chain.Kind) chain.Result {
 		result := record.Result
 		result.Original = record.Position
+		if kind == chain.KindHold && result.Outcome == chain.OutcomeSettled {
+			result.Outcome = chain.OutcomeHoldOpened
+		}
 		result.OriginalOutcome = result.Outcome
 		result.OriginalKind = kind
 		return result
